@@ -63,3 +63,27 @@ A model that wrote none of these changes compared each test with its predecessor
 | `OldBackupTest.expiredRemovalHoldsInAClusterThatWasRestoredSince`, an expected failure before | Stricter. It keeps its assertion, uses the real capture, and repeats over three restores. It fails if the capture omits the removals. |
 | `NumberedUpdateTest.attemptThatOutlastsATombstoneCreatesNoTruckInAnotherPartition` | Yes, for the property in its name. The old one asserted a limit on the clock that was removed on purpose. The new one expires a real tombstone, and both cases fail if the grant's watermark is ignored. It has no handoff between the first owner and the directory. |
 | `UpdateWriterTest.numbersRiseWhenTheClocksStepBackAndGivenTimesStay` | Yes for the two checks of the stamper's test: the order rises, and a given time stays. Its step of the system clock is inert, because only standing queries read that option. A writer that read the system clock directly would pass; today none does. The step of the cluster's clock is effective. |
+
+### All changes up to 0.5.0
+
+A model that wrote none of the changes read every change of an existing test, model and simulation between 0.4.0 and 24ccca2e. Except for one run of `SkylineClientTest`, the verdicts come from reading.
+
+| change | as strict? |
+| --- | --- |
+| `IsolatedGatewayResumeTest.clientsThatLeaveAnIsolatedGatewayResume` | **No.** It passed 8 seeds in 0.4.0, and is now an expected failure over 40. The bug is not new, and the README lists it. But an expected failure ends at the first reset, so it would not notice if every seed had one. Only seeds 7 and 10, chosen because they fail without the fix, still guard the isolation of 4 s. |
+| `IsolatedGatewayResumeTest`, the other cases | Yes. The isolation of 3 s keeps its seed and TTL, and also runs without a TTL. |
+| `HandoffAvailabilityTest` | Yes. It was eased to two attempts and then restored, and equals that of 0.4.0. |
+| `RowGrowthTest.admittedFleetFitsTheLeadersThatRemainAfterAFailure`, an expected failure before | Yes. It has the same formula and limit, and now passes. The new expected failure adds the memory of queries. |
+| `SlowZoneTest` | Yes, compared with 0.4.0, in which `queriesAdvanceWhileASuccessorWaitsForItsFirstOwnCut` was an expected failure too. It passed in between. The undo of that fix marked it again, and deleted `divisionWithSlowSnapshotsNeitherDelaysNorResetsQueries`, which had come with the fix. So the README's row on a divided zone has the test of a move only. |
+| `ControlRestoreTest` | Yes. Three expected failures now pass, and later nodes must exit. The two cases of drained founders on new machines now also lose the file beside the configuration, which is harder. In the case that keeps that file, "acknowledges nothing" is checked only until the control nodes return, and then it must serve the same fleet. The variant of `gatewayWithAViewFromBeforeControlMoved...` that loses the file is a new expected failure. |
+| `SkylineClientTest.leavesASilentGatewayBeforeAnyAttemptTimesOut` | Narrower. Its four concurrent calls of `applyUpdates` became four writers. Overlapping calls now share a request, and the fake gateway returns one result per request. The timeouts are the same, but the shared writer meets no silent gateway in this test. With one result per update in the fake, the original calls pass (one run), so no bug is hidden. They are restored, with that fake. |
+| `WrongClockTest` | Yes. One expected failure has a narrower description and the same body. Two more are new cases. No passing test was marked. |
+| `NumberedUpdateTest` | Yes. One expected failure has a new description and the same body. The replaced test of a tombstone is judged above, and the steps of the clock are new. |
+| `OldBackupTest` | As judged above: `lineWithoutFieldTimesUndoesNoUpdate` has a narrower input. The others are as strict or stricter. |
+| `RestartsTest.wrongClocksDoNotExhaustTheBase` | Stricter. It keeps its assertion, for every cursor, and checks the remaining range. |
+| `FoundingTest`, `GoldenClusterTest`, `FormatMigrationTest`, `DamagedFileTest`, `BackupOrderTest`, `FleetSimulationTest`, `RelocatingGateway` | Stricter: more cases, releases or checks. The old cases and seed counts stay. |
+| `PartitionStateTest`, `ChangeFeedTest`, `FeedRetentionTest`, `PageReadQueueTest`, `FeedIsolationTest`, `GroupProblemsTest`, `EquipmentPrunerTest`, the fakes and simulations | Yes. They follow new signatures, file names and the format version, and their defaults are unchanged. |
+
+No test file was deleted, none is disabled, and the build's test settings are the same. Each of the 29 expected failures accepts only an `AssertionError`.
+Every class in the README's known issues has an expected failure for its row, and every expected failure has a row. Three matches are loose:
+the divided zone above; the heap that thousands of 0.3.0 clients exhaust, which no expected failure shows; and the reads that fail from a round trip of 1 s, where the test covers only updates.

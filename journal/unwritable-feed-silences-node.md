@@ -10,4 +10,7 @@
 
 **Cost.** None without the fault. With it, the node gets new views again, so control may assign it another replica once the failed one has moved.
 
-**Test.** `UnopenedFeedTest`.
+**Open.** Another model tester saw four partitions move to such a node and back every 6 to 16 s, with its `/readyz` at 200 in between. No update failed. The old bug hid the cause and stopped the node's other replicas, so the fix stays.
+No further fix was tried. The node could keep the failure until it can write to `feed/` again.
+
+**Test.** `UnopenedFeedTest`, whose second case is expected to fail.

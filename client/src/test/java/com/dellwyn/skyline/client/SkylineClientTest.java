@@ -60,17 +60,16 @@ final class SkylineClientTest {
                                 .setAttemptTimeout(Duration.ofHours(1))
                                 .setSilenceTimeout(Duration.ofMillis(800)))) {
             healthy.queryHandler = _ -> ANSWER;
-            healthy.updateHandler = _ -> UpdateResponse.newBuilder()
-                    .addResults(UpdateResult.newBuilder().setApplied(true))
+            healthy.updateHandler = request -> UpdateResponse.newBuilder()
+                    .addAllResults(Collections.nCopies(
+                            request.getUpdatesCount(),
+                            UpdateResult.newBuilder().setApplied(true).build()))
                     .build();
-            List<Callable<Boolean>> calls =
-                    List.of(() -> client.querySkyline(QUERY).equals(ANSWER), () -> {
-                        try (UpdateWriter writer = client.openWriter()) {
-                            return writer.submit(Update.getDefaultInstance())
-                                    .join()
-                                    .getApplied();
-                        }
-                    });
+            List<Callable<Boolean>> calls = List.of(
+                    () -> client.querySkyline(QUERY).equals(ANSWER),
+                    () -> client.applyUpdates(List.of(Update.getDefaultInstance()))
+                            .getFirst()
+                            .getApplied());
             try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
                 for (Future<Boolean> result : threads.invokeAll(Collections.nCopies(4, calls).stream()
                         .flatMap(List::stream)
