@@ -116,3 +116,19 @@ The same commit's limits for [slow owners](k12-slow-node.md#a-slow-control-leade
 `VectorKernelsTest.kernelsKeepTheDefaultCompileThresholds` checks only the flags, since the compiler's result varies between runs.
 `SlowZoneTest.queriesAdvanceWhileASuccessorWaitsForItsFirstOwnCut` is expected to fail. The attempt's test of the same delay in a division was removed with it.
 `SlowZoneTest.zoneMovesWithoutAResetWhileAPartitionHasNoMajority` fails with the attempt. `DivisionScenario` compares whole answers under faults in the middle of a change of the map.
+
+## After the undo
+
+The command above, alternating. No verified answer was wrong; a run verified 4 to 30.
+
+| build | seed | host wait, s | load held | freshness p99 / max, ms | queries reset | updates failed | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 91001 | 408 | yes | 637 / **2,725** | 11 | 0 | 20.2 |
+| 00d591dc | 91001 | 248 | **no** | 1,003 / **4,515** | 155 | 471 | 20.1 |
+| 0.4.0 | 91002 | 366 | **no** | 1,061 / **3,614** | 126 | 5 | 20.5 |
+| 00d591dc | 91002 | 40 | yes | 266 / 926 | 0 | 0 | 19.1 |
+| 0.4.0 | 91003 | 25 | yes | 264 / 985 | 0 | 0 | 18.0 |
+| 00d591dc | 91003 | 42 | yes | 297 / 1,024 | 0 | 0 | 18.2 |
+
+All three maxima over 2 s are in the 5 s in which a successor got its first own cut. The two worst runs were over 2 s in most other windows too. The new build's contended run was the worst despite less host wait,
+and one run cannot rule out a regression.
