@@ -13,8 +13,12 @@ import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.PartitionSummary;
+import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -22,6 +26,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openjdk.jol.info.GraphStats;
 
 /** Compares the usage that a zone reports with the size of its object graph. */
@@ -92,6 +97,29 @@ class MemoryUsageTest {
         assertThat(measureBytes()).as("only the assembler's tables").isLessThan(2 << 20);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "the reservation for the first certificates is not added to the reservation for the first cut",
+            withExceptions = AssertionError.class)
+    void reservationsCoverThePeakUsageOfTheFirstCut() {
+        int truckCount = 40_000;
+        SlotChanges snapshot = new SlotChanges();
+        for (int slot = 0; slot < truckCount; slot++) {
+            snapshot.addCandidate(slot, createTruck(slot, drawCriteria(), random.nextInt(10_000_000), 1));
+        }
+        applyBatch(CandidateBatch.Kind.ANNOUNCEMENT, new PartitionSummary(truckCount, 0).encode());
+        applyBatch(CandidateBatch.Kind.SNAPSHOT, snapshot.drain());
+
+        assertThat(recorder.peakUsageBytes)
+                .as("peak usage of a first cut with %d trucks, against the highest reserved total", truckCount)
+                .isLessThanOrEqualTo(recorder.peakReservedTotalBytes);
+    }
+
+    private void applyBatch(CandidateBatch.Kind kind, byte[] changes) {
+        zone.getAssembler().receiveBatch(new CandidateBatch(new StreamId(0, 1, 1), kind, 0, 0, Map.of(), changes));
+        var _ = zone.advanceCut();
+    }
+
     private long measureBytes() {
         return GraphStats.parseInstance(zone).totalSize();
     }
@@ -127,9 +155,14 @@ class MemoryUsageTest {
         Usage usage = Usage.NONE;
         long entryCount;
         long maxReservedBytes = Long.MAX_VALUE;
+        long peakUsageBytes;
+
+        /** The highest sum of a reservation and the last usage before it, which is what a coordinator charges. */
+        long peakReservedTotalBytes;
 
         @Override
         public void reserveBytes(long byteCount) {
+            peakReservedTotalBytes = Math.max(peakReservedTotalBytes, usage.getTotalBytes() + byteCount);
             if (byteCount > maxReservedBytes) {
                 throw new IllegalStateException("reservation over the limit");
             }
@@ -138,6 +171,7 @@ class MemoryUsageTest {
         @Override
         public void checkUsage(Usage newUsage) {
             usage = newUsage;
+            peakUsageBytes = Math.max(peakUsageBytes, usage.getTotalBytes());
             if (usage.getTotalBytes() > 100 << 20) {
                 throw new IllegalStateException("over the limit");
             }
