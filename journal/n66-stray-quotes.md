@@ -21,18 +21,20 @@ That rule brought the bug back in 0.4.0, as a model tester showed: one such line
 white space follows every separator in its multi-line cells, and fewer than half of those between its cells. The parser trims cells, so `CsvRows` keeps the unparsed text of such rows.
 A further model tester hid a padded row below an unpadded one, so text may also give no line more than one value. One padded value in a short line is no evidence, as in `"Dock 4, 12`.
 
-An enclosed row that is itself invalid stays text: the file is valid CSV, and has no second valid reading.
+An enclosed row that was itself invalid stayed text up to 0.5.0. So it was dropped with exit code 0, and if it was the first, its truck took the values of the next row. Now a line also counts if it has the header's width and
+a number in a column of numbers, times or flags. Such a line is no evidence in a cell that is padded like prose, because `"Size⏎48, 102, 110, inches"` must still import.
 
 ## What no rule can decide
 
 `A,2,"call⏎B, 3, 53"` and `A,2,"Call first⏎Doors 3, 4, 5"` have the same form. One is a damaged file and one a note, so every rule is wrong for one of them. With one value the importer reads the note,
 and `strayQuotesAroundTheOnlyPaddedRowAreRefused` is expected to fail. With more it refuses, also a valid `"Next stop:⏎Yard, 41.9, -87.6, gate 2"`, as a model tester showed.
+An invalid row without such a number, `B,unknown,53"`, has the form of `Chicago,IL,60601"`, which imports correctly today. It stays text, and `strayQuotesAroundAnInvalidRowWithoutANumberAreRefused` is expected to fail.
 `"PO 12,345⏎Weight 42,000"` in that column stays ambiguous, and is refused.
 
 ## Cost
 
-A scan for line breaks, and one copy of each character into a buffer of one batch. In a padded file, a two-line address that also reads as two rows is refused.
+A scan for line breaks, and one copy of each character into a buffer of one batch. In a padded file, a two-line address that also reads as two rows is refused. So is a note whose lines have the header's width, the file's padding and a number in a numeric column.
 
 ## Tests
 
-`DamagedFileTest.refusesStrayQuotesThatEncloseRows`, `strayQuotesAreRefusedForEveryColumnTextAndPadding` and `paddingIsJudgedPerRowInALargeFile`.
+`DamagedFileTest.refusesStrayQuotesThatEncloseRows`, `strayQuotesAreRefusedForEveryColumnTextAndPadding`, `strayQuotesAroundAnInvalidRowAreRefused` and `paddingIsJudgedPerRowInALargeFile`.

@@ -21,6 +21,7 @@ final class CsvAmbiguities {
     private static final CharMatcher LINE_BREAKS = CharMatcher.anyOf("\r\n");
     private static final CharMatcher LETTERS = CharMatcher.forPredicate(Character::isLetter);
     private static final Pattern INTEGER = Pattern.compile("[-+$]{0,2}\\d[\\d,]*+");
+    private static final Pattern NUMBER = Pattern.compile("\\s*+[-+$]{0,2}\\d[\\d.,]*+\\s*+");
     private static final Pattern UNSIGNED_INTEGER = Pattern.compile("\\d++");
     private static final Pattern NUMBER_TAIL = Pattern.compile("\\d++|\\d{3}\\.\\d++");
     private static final Splitter LINE_SPLITTER = Splitter.onPattern("\r\n|[\r\n]");
@@ -46,7 +47,8 @@ final class CsvAmbiguities {
      * Returns whether a quoted cell spans lines of which at least two are valid rows without the quotes. Ids and addresses
      * may hold line breaks and separators, so two such lines must have the header's width, or one must take a number, a
      * time or a flag from between the quotes. A cell is prose if white space follows each of its separators, unlike those
-     * between the cells, and it gives no line more than one value.
+     * between the cells, and it gives no line more than one value. Unless the cell is padded like prose, an invalid line
+     * counts too, if it has the header's width and a number outside the text columns.
      *
      * @param source the row as it is written in the file, if it spans lines
      */
@@ -58,12 +60,13 @@ final class CsvAmbiguities {
         int width = header.names().size();
         boolean allowsShortRows =
                 header.isIgnored(quotedIndex) && countSeparatorsOfLastLine(cells.get(quotedIndex)) == quotedIndex;
-        int validCount = 0;
+        int rowCount = 0;
         int fullWidthCount = 0;
         boolean hasQuotedValue = false;
         boolean isPadded = isPadded(cells, source);
-        boolean isProse = !isPadded
+        boolean hasProsePadding = !isPadded
                 && cells.stream().filter(LINE_BREAKS::matchesAnyOf).noneMatch(unpaddedSeparator.asPredicate());
+        boolean isProse = hasProsePadding;
         for (List<LineCell> line : splitIntoLines(cells)) {
             List<LineCell> row = line;
             if (line.size() > width && quotedIndex < width && !isValidLine(line)) {
@@ -72,8 +75,9 @@ final class CsvAmbiguities {
                 row.subList(quotedIndex + 1, quotedIndex + 1 + line.size() - width)
                         .clear();
             }
-            if ((allowsShortRows || row.size() >= width) && isValidLine(row)) {
-                validCount++;
+            boolean hasRowForm = !hasProsePadding && line.size() == width && hasNumericValue(line);
+            if (hasRowForm || ((allowsShortRows || row.size() >= width) && isValidLine(row))) {
+                rowCount++;
                 fullWidthCount += line.size() == width ? 1 : 0;
                 List<String> values = listQuotedValues(row);
                 boolean mayBeHouseNumber =
@@ -82,7 +86,7 @@ final class CsvAmbiguities {
                 isProse &= values.size() <= 1;
             }
         }
-        return !isProse && (fullWidthCount >= 2 || (validCount >= 2 && hasQuotedValue));
+        return !isProse && (fullWidthCount >= 2 || (rowCount >= 2 && hasQuotedValue));
     }
 
     /**
@@ -159,6 +163,12 @@ final class CsvAmbiguities {
 
     private boolean isValidLine(List<LineCell> row) {
         return parseRowInRange(row.stream().map(LineCell::text).toList()) != null;
+    }
+
+    private boolean hasNumericValue(List<LineCell> row) {
+        return IntStream.range(0, row.size())
+                .anyMatch(index -> !holdsFreeText(index)
+                        && NUMBER.matcher(row.get(index).text()).matches());
     }
 
     private List<String> listQuotedValues(List<LineCell> row) {

@@ -64,7 +64,10 @@ final class DamagedFileTest {
                 "truck_id,address,price/\"A\",\"Via Roma, 12/Milano, 20121\",\"2.1\"/B,Yard,2/",
                 "truck_id,notes,price,lat,lon/A,\"Dock 4, 12/Load 42,000 lb\",2.1,41.5,-87.5/B,x,2,41,-87/",
                 "truck_id,address,price,driver/A,\"Via Roma, 12/Milano, 20121\",2.1, Rossi/B,x,2,a/",
-                "truck_id,price,notes/A,2,\"Call first/Doors 3, 4, 5\"/B,2,/"
+                "truck_id,price,notes/A,2,\"Call first/Doors 3, 4, 5\"/B,2,/",
+                "truck_id,price,notes/A,2,\"Call first/Chicago,IL,60601\"/B,2,/",
+                "truck_id,price,rating,notes/A,2,4,\"Size/48, 102, 110, inches\"/B,2,4,/",
+                "truck_id,price,rating,lat,lon,notes/A,2,4,41,-87,\"Call first/Load 42,000\"/B,2,4,41,-87,/"
             })
     void readsValidRowsThatResembleHeadersOrEnclosedRows(String text) throws IOException {
         assertThat(parseText(text.replace('/', '\n')).getTruckIds()).containsExactly("A", "B");
@@ -242,6 +245,34 @@ final class DamagedFileTest {
                         .withMessageContainingAll("line 2", "stray quotes");
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"oops,41.5,-87.5", "2,415,-87.5", "2,41.5,", "-2,41.5,-87.5", "2.O,north,-87.5"})
+    void strayQuotesAroundAnInvalidRowAreRefused(String invalidCells) {
+        List<String> firstCells = List.of("3,42.5,-88.5", invalidCells);
+        for (List<String> values : Lists.cartesianProduct(firstCells, List.of(invalidCells), List.of(",", ", "))) {
+            for (String template : List.of(
+                    "truck_id,price,lat,lon,notes/A,%s,\"call/B,%s,53\"/",
+                    "truck_id,notes,price,lat,lon/A,\"call,%2$s/B,53\",3,42.5,-88.5/")) {
+                String text = template.formatted(values.get(0), values.get(1))
+                        .replace(",", values.get(2))
+                        .replace('/', '\n');
+
+                assertThatIllegalArgumentException()
+                        .as(text)
+                        .isThrownBy(() -> parseText(text))
+                        .withMessageContainingAll("line 2", "stray quotes");
+            }
+        }
+    }
+
+    /** The same bytes are a valid note, as in {@code Chicago,IL,60601}. */
+    @Test
+    @ExpectedToFail(value = "an invalid row without a number reads as text", withExceptions = AssertionError.class)
+    void strayQuotesAroundAnInvalidRowWithoutANumberAreRefused() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parseText("truck_id,price,notes\nA,2,\"call\nB,unknown,53\"\n"));
     }
 
     /** The same bytes are a valid note, as in {@code Doors 3, 4, 5}. */
