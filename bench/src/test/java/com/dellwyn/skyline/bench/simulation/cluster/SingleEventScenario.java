@@ -60,7 +60,7 @@ final class SingleEventScenario {
         }
     }
 
-    /** Each removes one simplification of the scenario. */
+    /** Each changes one simplification of the scenario. */
     enum Option {
         /** The reset of an {@link UnloggedAnswers unlogged answer} is a violation too. */
         COUNT_UNLOGGED_RESETS,
@@ -69,7 +69,10 @@ final class SingleEventScenario {
         INJECT_AT_ZONE_CHANGE,
 
         /** The clients detect a cut-off gateway themselves, and that time counts in the age of an answer. */
-        DETECT_CUT_OFF_GATEWAYS
+        DETECT_CUT_OFF_GATEWAYS,
+
+        /** The clients check no reachability. They leave a cut-off gateway after the silence timeout, until the event ends. */
+        SKIP_REACHABILITY_CHECKS
     }
 
     /** Control removes a voter that has been silent for 10 s, and may first have to elect a leader. */
@@ -124,6 +127,7 @@ final class SingleEventScenario {
         History.Interval event = new History.Interval(startNs, simulation.getTimeNs());
         simulation.log("all faults end");
         run.cluster.network.healLinks();
+        run.watchers.forEach(watcher -> watcher.avoidGateways(Set.of()));
         victim.getProcess().setPaused(false);
         run.cluster.machines.forEach(SimulatedMachine::start);
         run.awaitRecovery();
@@ -204,6 +208,12 @@ final class SingleEventScenario {
 
     /** By default, the clients leave the affected gateways once, as if those were silent, so that the bounds measure only the servers. */
     private void scheduleClientMoves() {
+        if (options.contains(Option.SKIP_REACHABILITY_CHECKS)) {
+            simulation.schedule(
+                    WatchClient.SILENCE_TIMEOUT_NS,
+                    () -> run.watchers.forEach(watcher -> watcher.avoidGateways(affectedNodeIds)));
+            return;
+        }
         run.watchers.forEach(WatchClient::enableReachabilityChecks);
         if (options.contains(Option.DETECT_CUT_OFF_GATEWAYS)) {
             return;

@@ -32,6 +32,16 @@ final class StrictScenarioTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"ISOLATION", "INBOUND_LOSS", "LINK_LOSS"})
+    void boundsHoldForClientsWithoutReachabilityChecks(Kind kind) {
+        for (long seed = 1; seed <= 2; seed++) {
+            assertThat(findViolations(seed, kind, Option.SKIP_REACHABILITY_CHECKS))
+                    .as("seed %d", seed)
+                    .isEmpty();
+        }
+    }
+
     @Test
     @ExpectedToFail(value = "an answer that no standby received is reset", withExceptions = AssertionError.class)
     void isolationResetsNoQuery() {
