@@ -87,3 +87,13 @@ A model that wrote none of the changes read every change of an existing test, mo
 No test file was deleted, none is disabled, and the build's test settings are the same. Each of the 29 expected failures accepts only an `AssertionError`.
 Every class in the README's known issues has an expected failure for its row, and every expected failure has a row. Three matches are loose:
 the divided zone above; the heap that thousands of 0.3.0 clients exhaust, which no expected failure shows; and the reads that fail from a round trip of 1 s, where the test covers only updates.
+
+### Three points from a later review
+
+Another model read 14 of the test files that had lost lines since 0.2.0. It found no eased number, and raised these points.
+
+| point | result |
+| --- | --- |
+| The clients of `SingleEventScenario` check reachability, so they can leave a gateway earlier than in 0.2.0. | They may also return to it, which [is harder](k26-weakened-tests.md). Neither form implies the other, so `StrictScenarioTest.boundsHoldForClientsWithoutReachabilityChecks` restores the old one with the same bounds. It passed 8 seeds of each of three faults, and runs 2. |
+| `ClusterNode` waits for zones before it is ready, and its calls to itself skip the peer guard. | Both follow the real node. The later readiness shortens the intervals of `freshness`, but `rejoin_freshness` does not depend on it. |
+| `GoldenClusterTest` expects `applied: false` for an old removal of a truck of 0.1.0. | Intended. The removal had only dropped the time of an empty equipment, which changes no value. The truck is checked as before. |

@@ -6,7 +6,7 @@ import { encodeMessage } from "./json.js";
  * @property {string[]} urls One or more gateways, such as http://127.0.0.1:7400.
  * @property {string} [token]
  * @property {number} [timeoutMs] For how long a call or an update is retried. Default: 30,000.
- * @property {number} [attemptTimeoutMs] For how long one gateway may be silent. It doubles with each retry. Default: 5,000.
+ * @property {number} [attemptTimeoutMs] For how long one gateway may be silent. It doubles after each timeout. Default: 5,000.
  * @property {number} [maxAgeMs] An answer whose latest frame left the gateway longer ago is stale. Default: 2,000.
  * @property {typeof WebSocket} [WebSocket] Replaces the global class, which Node.js 20 lacks by default.
  */
@@ -132,11 +132,14 @@ export class Gateways {
   async callWithRetries(path, message) {
     const body = message && encodeMessage(message);
     const deadlineMs = performance.now() + this.timeoutMs;
+    let timeoutCount = 0;
     for (let attemptCount = 1; ; attemptCount++) {
       try {
-        return await this.callOnce(path, body, attemptCount, deadlineMs);
+        return await this.callOnce(path, body, timeoutCount, deadlineMs);
       } catch (error) {
-        const backoffMs = this.findRetryDelayMs(/** @type {SkylineError} */ (error).code, attemptCount, deadlineMs);
+        const { code } = /** @type {SkylineError} */ (error);
+        timeoutCount += code === "DEADLINE_EXCEEDED" ? 1 : 0;
+        const backoffMs = this.findRetryDelayMs(code, attemptCount, deadlineMs);
         if (backoffMs === undefined) {
           throw error;
         }
@@ -160,12 +163,12 @@ export class Gateways {
    * Rejects only with a SkylineError.
    * @param {string} path
    * @param {string | undefined} body
-   * @param {number} attemptCount
+   * @param {number} timeoutCount The earlier attempts that timed out.
    * @param {number} deadlineMs
    */
-  async callOnce(path, body, attemptCount, deadlineMs) {
+  async callOnce(path, body, timeoutCount, deadlineMs) {
     const url = this.currentUrl;
-    const timeoutMs = Math.min(this.attemptTimeoutMs * 2 ** (attemptCount - 1), deadlineMs - performance.now());
+    const timeoutMs = Math.min(this.attemptTimeoutMs * 2 ** timeoutCount, deadlineMs - performance.now());
     try {
       return JSON.parse(await this.fetchText(url, path, body, Math.max(1, Math.ceil(timeoutMs))));
     } catch (cause) {

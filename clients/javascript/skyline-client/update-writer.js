@@ -17,6 +17,7 @@ const MAX_CONCURRENT_BATCH_COUNT = 4;
  * @property {number} firstSentAtMs By the cluster's clock. Until that is known, it is 0, which a partition refuses.
  * @property {(result: UpdateResult) => void} resolve
  * @property {number} attemptCount
+ * @property {number} timeoutCount
  * @property {number} deadlineMs Set at the first attempt.
  * @property {number} maxBatchSize
  * @property {boolean} mayBeApplied
@@ -66,6 +67,7 @@ export class UpdateWriter {
           firstSentAtMs: 0,
           resolve,
           attemptCount: 0,
+          timeoutCount: 0,
           deadlineMs: 0,
           maxBatchSize: MAX_BATCH_UPDATE_COUNT,
           mayBeApplied: false,
@@ -133,10 +135,11 @@ export class UpdateWriter {
   async #sendBatch(batch) {
     this.#batchCount++;
     const newDeadlineMs = performance.now() + this.#gateways.timeoutMs;
-    let attemptCount = 0;
+    let timeoutCount = 0;
     let deadlineMs = 0;
     for (const pending of batch) {
-      attemptCount = Math.max(attemptCount, ++pending.attemptCount);
+      pending.attemptCount++;
+      timeoutCount = Math.max(timeoutCount, pending.timeoutCount);
       deadlineMs = Math.max(deadlineMs, (pending.deadlineMs ||= newDeadlineMs));
     }
     const url = this.#gateways.currentUrl;
@@ -145,7 +148,7 @@ export class UpdateWriter {
     const body = `{${header},"updates":[${batch.map(encodeAttempt).join(",")}]}`;
     /** @type {{results?: UpdateResult[], error?: ApiError} | null} */
     const response = await this.#gateways
-      .callOnce("/v1/updates", body, attemptCount, deadlineMs)
+      .callOnce("/v1/updates", body, timeoutCount, deadlineMs)
       .catch(({ code, message }) => ({ error: { code, message } }));
     this.#batchCount--;
     if (response?.error?.code === "INVALID_ARGUMENT" && batch.length > 1) {
@@ -203,6 +206,7 @@ export class UpdateWriter {
         } else if (pending.needsNumber) {
           setSendTime(pending, clusterTimeMs);
         }
+        pending.timeoutCount += error.code === "DEADLINE_EXCEEDED" ? 1 : 0;
         retries.push(pending);
         retryDelayMs ||= delayMs;
         return;

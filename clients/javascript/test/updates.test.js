@@ -90,3 +90,23 @@ test("an item that cannot be encoded or parsed fails alone", async () => {
     updates.map((update) => (update === valid ? undefined : "INVALID_ARGUMENT")),
   );
 });
+
+test("the attempt timeout doubles only after timeouts", async (context) => {
+  const newClient = createClient({ attemptTimeoutMs: 60_000, timeoutMs: 3_600_000 });
+  context.after(() => newClient.close());
+  const codes = ["UNAVAILABLE", "RESOURCE_EXHAUSTED", "DEADLINE_EXCEEDED", "UNAVAILABLE", "PERMISSION_DENIED"];
+  const timers = context.mock.method(globalThis, "setTimeout");
+  /** @type {unknown[]} */
+  const timeoutsMs = [];
+  context.mock.method(globalThis, "fetch", async () => {
+    const code = codes[timeoutsMs.length % codes.length];
+    timeoutsMs.push(timers.mock.calls.at(-1)?.arguments[1]);
+    return Response.json({ error: { code, message: "injected" } }, { status: 503 });
+  });
+
+  await newClient.submitUpdate(createTruck("js-doubling", "a"));
+  await assert.rejects(newClient.getTruck("js-doubling/a"), { code: "PERMISSION_DENIED" });
+
+  const expectedMs = [60_000, 60_000, 60_000, 120_000, 120_000];
+  assert.deepEqual(timeoutsMs, [...expectedMs, ...expectedMs]);
+});

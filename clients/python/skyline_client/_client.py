@@ -25,7 +25,7 @@ class SkylineClient:
         token: The bearer token.
         ssl_context: For a private certificate authority: ssl.create_default_context(cafile="ca.pem").
         timeout_seconds: For how long a call or an update is retried.
-        attempt_timeout_seconds: For how long one gateway may be silent. It doubles with each retry.
+        attempt_timeout_seconds: For how long one gateway may be silent. It doubles after each timeout.
         max_age_seconds: An answer whose latest frame left the gateway longer ago is not live.
     """
 

@@ -110,11 +110,13 @@ class Gateways:
         body = None if message is None else encode_message(message)
         deadline = time.monotonic() + self.timeout_seconds
         attempt_count = 0
+        timeout_count = 0
         while True:
             attempt_count += 1
             try:
-                return await self.call_once(path, body, attempt_count, deadline)
+                return await self.call_once(path, body, timeout_count, deadline)
             except SkylineError as error:
+                timeout_count += error.code == "DEADLINE_EXCEEDED"
                 delay_seconds = self.find_retry_delay_seconds(error.code, attempt_count, deadline)
                 if delay_seconds is None:
                     raise
@@ -126,9 +128,9 @@ class Gateways:
         is_retried = code in RETRYABLE_CODES and not self.is_closed and time.monotonic() + delay_seconds < deadline
         return delay_seconds if is_retried else None
 
-    async def call_once(self, path: str, body: str | None, attempt_count: int, deadline: float) -> Any:
+    async def call_once(self, path: str, body: str | None, timeout_count: int, deadline: float) -> Any:
         url = self.current_url
-        attempt_timeout_seconds = self.attempt_timeout_seconds * 2 ** min(attempt_count - 1, 16)
+        attempt_timeout_seconds = self.attempt_timeout_seconds * 2 ** min(timeout_count, 16)
         try:
             return json.loads(
                 await self.fetch_body(

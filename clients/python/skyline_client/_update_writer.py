@@ -25,6 +25,7 @@ class _PendingUpdate:
     first_sent_at_ms: int = 0
     max_batch_size: int = _MAX_BATCH_UPDATE_COUNT
     attempt_count: int = 0
+    timeout_count: int = 0
     deadline: float = 0.0
     may_be_applied: bool = False
     # Of an update with a time: the earlier one that its last attempt cancelled.
@@ -153,11 +154,11 @@ class UpdateWriter:
         first_pending_number = next(iter(self._pending_numbers), self._next_number)
         header = f'"writer_id":{self._writer_id},"first_pending_number":{first_pending_number}'
         body = "{" + header + ',"updates":[' + ",".join(pending.encode_attempt() for pending in batch) + "]}"
-        attempt_count = max(pending.attempt_count for pending in batch)
+        timeout_count = max(pending.timeout_count for pending in batch)
         url = self._gateways.current_url
         try:
             response = await self._gateways.call_once(
-                "/v1/updates", body, attempt_count, max(pending.deadline for pending in batch)
+                "/v1/updates", body, timeout_count, max(pending.deadline for pending in batch)
             )
         except SkylineError as error:
             if error.code == "INVALID_ARGUMENT" and len(batch) > 1:
@@ -209,6 +210,7 @@ class UpdateWriter:
                     pending.may_be_applied |= code in UNKNOWN_OUTCOME_CODES
                 elif pending.needs_number:
                     pending.set_send_time(cluster_time_ms)
+                pending.timeout_count += code == "DEADLINE_EXCEEDED"
                 retries.append(pending)
                 retry_delay_seconds = retry_delay_seconds or delay_seconds
         if retries:

@@ -82,3 +82,14 @@ class UpdatesTest(unittest.IsolatedAsyncioTestCase):
             ["error" in result and result["error"]["code"] for result in await self.client.apply_updates(updates)],
             [update is not valid and "INVALID_ARGUMENT" for update in updates],
         )
+
+    async def test_attempt_timeout_doubles_only_after_timeouts(self) -> None:
+        client = await self.enterAsyncContext(create_client(attempt_timeout_seconds=60, timeout_seconds=3600))
+        codes = ["UNAVAILABLE", "RESOURCE_EXHAUSTED", "DEADLINE_EXCEEDED", "UNAVAILABLE", "PERMISSION_DENIED"]
+        failures = [SkylineError(code, "injected") for code in codes]
+        with mock.patch.object(client._gateways, "fetch_body", side_effect=failures * 2) as fetch_body:
+            await client.submit_update(create_truck("py-doubling", "a"))
+            with self.assertRaises(SkylineError):
+                await client.get_truck("py-doubling/a")
+
+        self.assertEqual([call.args[-1] for call in fetch_body.call_args_list], [60, 60, 60, 120, 120] * 2)
