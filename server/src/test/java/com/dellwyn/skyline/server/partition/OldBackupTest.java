@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.server.partition.export.CapturedPartition;
+import com.dellwyn.skyline.server.partition.handoff.LeaderTasks;
 import com.dellwyn.skyline.server.partition.handoff.RowCollector;
 import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
 import com.dellwyn.skyline.server.partition.state.RowMessages;
@@ -13,6 +14,8 @@ import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.simulation.SimulatedProcess;
+import com.dellwyn.skyline.server.simulation.Simulation;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -224,6 +227,34 @@ class OldBackupTest {
         assertThat(partition.state.getTrucks().getRowCount()).isZero();
         assertThat(partition.state.getDueTombstoneFlag()).isFalse();
         assertThat(exportFleet()).containsExactlyInAnyOrderElementsOf(backup);
+    }
+
+    @Test
+    void leaderDeletesTheRowsOfImportedExpiredRemovalsWithinSeconds() {
+        expireRemovals(100);
+        List<Update> backup = exportFleet();
+        partition = new SimulatedPartition(0);
+        try (Simulation simulation = new Simulation(1)) {
+            LeaderTasks tasks = new LeaderTasks(
+                    partition,
+                    new SimulatedFleet(1),
+                    _ -> true,
+                    () -> TestUpdates.createView(List.of(List.of(1)), 0),
+                    Duration.ZERO,
+                    () -> false,
+                    () -> 0,
+                    new SimulatedProcess(simulation, 1));
+            tasks.startTasks();
+            simulation.runFor(Duration.ofSeconds(5));
+
+            backup.forEach(this::importRow);
+            partition.advanceAge(Duration.ofMillis(1));
+            assertThat(partition.state.getTrucks().getRowCount()).isEqualTo(100);
+            simulation.runFor(Duration.ofSeconds(2));
+
+            assertThat(partition.state.getTrucks().getRowCount()).isZero();
+            tasks.stopTasks();
+        }
     }
 
     /** The first row then has a negative stored age. */
