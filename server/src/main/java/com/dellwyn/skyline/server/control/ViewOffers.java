@@ -35,6 +35,7 @@ final class ViewOffers {
                 continue;
             }
             ClusterState.Builder view = offer.getValue().toBuilder();
+            boolean needsHostOffer = needsHostOffer(offer.getKey(), offer.getValue(), state);
             for (GroupPlacement current : merged.getPartitionsList()) {
                 int groupId = current.getGroupId();
                 long generation = view.getPartitions(groupId).getGeneration();
@@ -45,7 +46,8 @@ final class ViewOffers {
                 if (isConfirmed(current, merged.getVersion(), observation)) {
                     view.setPartitions(groupId, current.toBuilder().setGeneration(generation));
                     deadlinesMsByGroup.remove(groupId);
-                } else if (Lineage.isConfirmedAfterFork(state, groupId, offer.getValue())
+                } else if (needsHostOffer
+                        || Lineage.isConfirmedAfterFork(state, groupId, offer.getValue())
                         || hasUnconfirmedRejoin(current, observation)
                         || (hasRunningMajority(current, merged)
                                 && nowMs
@@ -109,6 +111,13 @@ final class ViewOffers {
     static boolean isAbandoned(int nodeId, ClusterState view, ClusterState state, Observation observation) {
         return listClaimedGroups(nodeId, view, state).stream()
                 .anyMatch(group -> isConfirmed(group, state.getVersion(), observation));
+    }
+
+    /** A forked view on a node without partitions does not show that the replicas of its placements still exist. */
+    private static boolean needsHostOffer(int nodeId, ClusterState view, ClusterState state) {
+        return Lineage.findForkVersion(state, view).isPresent()
+                && view.getPartitionsList().stream()
+                        .noneMatch(group -> StateView.getHostNodeIds(group).contains(nodeId));
     }
 
     /** A leader with a later placement would have refused {@code stateVersion}. */

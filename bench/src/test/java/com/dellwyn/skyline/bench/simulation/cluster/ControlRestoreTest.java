@@ -206,11 +206,64 @@ final class ControlRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "restored control merges a later gateway's placement, so the partitions wait for erased nodes",
-            withExceptions = AssertionError.class)
     void restoredControlDoesNotMergeThePlacementOfALaterGateway() {
         startLaterGatewayBeforeRestoredPartitions(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {Roles.COORDINATOR, Roles.CONTROL})
+    void restoredControlDoesNotMergeThePlacementOfALaterNodeWithoutPartitions(String role) {
+        OperatedCluster.runSeeds(6, operator -> {
+            operator.setRoles(List.of(7), role);
+            operator.setRoles(List.of(8, 9), Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+            List<Update> fleet = rollBackSeparateRoles(
+                    operator, List.of(7, 8, 9), role.equals(Roles.CONTROL) ? List.of(1, 5, 6) : List.of(5, 6));
+            operator.setSeeds(CONTROL_IDS);
+            var unused = operator.cluster.expectExit(7);
+
+            operator.startNodes(CONTROL_IDS);
+            operator.runFor(5);
+            operator.startNodes(List.of(7));
+            operator.runFor(10);
+            operator.startNodes(OLD_IDS);
+
+            assertThat(operator.exportFleet(4)).hasSameElementsAs(fleet);
+            operator.storeFleet(4);
+        });
+    }
+
+    /** Only control is on old disks, so the placement of the gateway is the current one. */
+    @Test
+    void laterGatewayFollowsControlOnOldDisksOnceThePartitionNodesHaveStarted() {
+        OperatedCluster.runSeeds(6, operator -> {
+            List<Integer> hostIds = List.of(6, 8, 9);
+            operator.setRoles(CONTROL_IDS, Roles.CONTROL);
+            operator.setRoles(GATEWAY_IDS, Roles.GATEWAY);
+            operator.setRoles(List.of(4, 5, 6, 8, 9), Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+            operator.cluster.start();
+            operator.killNodes(CONTROL_IDS);
+            Map<Integer, SimulatedDisk.Image> copies =
+                    Maps.toMap(CONTROL_IDS, id -> operator.getMachine(id).getStoredFiles());
+            operator.startNodes(List.of(1, 2, 3, 7, 8, 9));
+            operator.waitUntilReady(List.of(7, 8, 9));
+            List.of(4, 5).forEach(id -> operator.drainNode(id, 7));
+            List<Update> fleet = operator.storeFleet(7);
+            operator.killNodes(List.of(1, 2, 3, 4, 5, 6, 8, 9));
+            copies.forEach((id, copy) -> operator.getMachine(id).restoreDisk(copy));
+
+            operator.startNodes(CONTROL_IDS);
+            operator.runFor(15);
+            long waitingVersion = operator.cluster.getNode(1).views.get().getVersion();
+            operator.runFor(10);
+            assertThat(operator.cluster.getNode(1).views.get().getVersion()).isEqualTo(waitingVersion);
+            operator.startNodes(hostIds);
+
+            operator.waitUntil(
+                    "a new view on the gateway",
+                    () -> operator.cluster.getNode(7).views.get().getVersion() > waitingVersion);
+            operator.waitUntilReady(List.of(6, 7, 8, 9));
+            assertThat(operator.exportFleet(7)).hasSameElementsAs(fleet);
+        });
     }
 
     @Test
@@ -229,7 +282,6 @@ final class ControlRestoreTest {
                 operator.eraseDataDirectories(GATEWAY_IDS);
             }
 
-            CompletableFuture<String> exit = operator.cluster.expectExit(7);
             operator.startNodes(GATEWAY_IDS);
             operator.startNodes(CONTROL_IDS);
             operator.runFor(20);
@@ -241,10 +293,9 @@ final class ControlRestoreTest {
                             partition -> assertThat(partition.getReplicasList()).hasSameElementsAs(OLD_IDS));
             assertThat(operator.exportFleet(4)).hasSameElementsAs(fleet);
             operator.storeFleet(4);
-            if (exit.isDone()) {
-                assertThat(erasesGateway).as("an empty gateway has exited").isFalse();
-                assertThat(exit.join()).contains("joined after the copies");
-            }
+            operator.waitUntilReady(GATEWAY_IDS);
+            List<Update> updatedFleet = operator.storeFleet(7);
+            assertThat(operator.exportFleet(4)).hasSameElementsAs(updatedFleet);
         });
     }
 
@@ -268,6 +319,30 @@ final class ControlRestoreTest {
             operator.waitUntilReady(List.of(6));
 
             assertThat(operator.exportFleet(6)).hasSameElementsAs(fleet);
+        });
+    }
+
+    /** It equals a restored node that meets the later nodes, but its peers have all its updates. */
+    @Test
+    @ExpectedToFail(
+            value = "a stored rejoin refuses a completed move from unknown control nodes",
+            withExceptions = AssertionError.class)
+    void nodeThatHasServedWithoutControlReturnsAfterControlHasBeenReplacedToo() {
+        OperatedCluster.runSeeds(6, operator -> {
+            operator.setRoles(List.of(1, 2, 3, 8, 9), Roles.CONTROL);
+            operator.setRoles(List.of(4, 5, 6, 7), Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+            operator.cluster.start();
+            operator.killNodes(ALL_SEED_IDS);
+            operator.startNodes(OLD_IDS);
+            operator.storeFleet(4);
+            operator.killNodes(List.of(6));
+            operator.startNodes(List.of(1, 2, 3, 7, 8, 9));
+            operator.waitUntilReady(List.of(7, 8, 9));
+            List.of(6, 1, 2).forEach(id -> operator.drainNode(id, 4));
+
+            operator.startNodes(List.of(6));
+
+            operator.waitUntilReady(List.of(6));
         });
     }
 
