@@ -6,11 +6,15 @@
 
 **Cause.** The exception ended each poll of `ControlAgent` before the report, and before the node opened its other replicas.
 
-**Fix.** `LocalReplicas` records the error as a storage failure of that partition, which the report and the readiness include. Each poll retries, and the failure ends with a success or with the assignment.
+**Fix.** `LocalReplicas` records the error as a storage failure of that partition, which the report and the readiness include. Each poll retries.
 
-**Cost.** None without the fault. With it, the node gets new views again, so control may assign it another replica once the failed one has moved.
+**Regression.** At first the failure ended with the assignment. The node was then the least loaded, so another model tester saw four partitions move to it and back every 6 to 16 s, with its `/readyz` at 200 in between. No update failed.
+A replica that could not store its leader's snapshot had the same cycle in the simulation, because its failure ended with its deletion.
 
-**Open.** Another model tester saw four partitions move to such a node and back every 6 to 16 s, with its `/readyz` at 200 in between. No update failed. The old bug hid the cause and stopped the node's other replicas, so the fix stays.
-No further fix was tried. The node could keep the failure until it can write to `feed/` again.
+**Second fix.** Both failures now outlast the replica, until the node can open that partition's feed directory and write 4 KiB there and in `raft/snapshots`. The probe does not sync, because it runs on the thread that reports.
+`/readyz` names storage as the cause.
 
-**Test.** `UnopenedFeedTest`, whose second case is expected to fail.
+**Cost.** None without the fault. With it, the node stays unready and gets no replica or leadership, even if only one partition's directory is broken. A restart forgets the failure, which costs one more round of moves.
+A disk with room for the probe, but not for a snapshot, is still tried again after each replacement.
+
+**Test.** `UnopenedFeedTest`. Its second and third case fail without the second fix.

@@ -17,6 +17,11 @@ public interface ClusterAdmin {
     /** Returns whether this node's replicas have rejoined their groups since its start, so another node may stop. */
     boolean hasRejoined();
 
+    /** Returns whether a replica of this node cannot use its storage, so that {@link #hasRejoined} is false. */
+    default boolean hasStorageFailure() {
+        return false;
+    }
+
     /** Returns whether this node has loaded the zones that were in use before its start, or has stopped waiting for them. */
     boolean hasLoadedZones();
 

@@ -171,7 +171,12 @@ final class ControlClient implements ClusterAdmin {
 
     @Override
     public boolean hasRejoined() {
-        return rejoined && !hasStorageFailure.getAsBoolean() && !views.isSuspended();
+        return rejoined && !hasStorageFailure() && !views.isSuspended();
+    }
+
+    @Override
+    public boolean hasStorageFailure() {
+        return hasStorageFailure.getAsBoolean();
     }
 
     @Override

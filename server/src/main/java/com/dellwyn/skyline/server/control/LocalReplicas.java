@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.Membership;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
 import com.dellwyn.skyline.server.proto.StorageFailures;
 import com.dellwyn.skyline.server.replication.Replica;
@@ -14,8 +15,11 @@ import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import io.grpc.BindableService;
 import io.grpc.Status;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +53,7 @@ final class LocalReplicas {
     /** The groups that have state on disk, and that this process has not opened yet. */
     private final Set<Integer> unopenedGroupIds = ConcurrentHashMap.newKeySet();
 
-    /** By partition, why the last attempt to open its replica failed. */
+    /** By partition, why this node cannot open a replica. It outlasts the assignment, which control would otherwise repeat. */
     private final Map<Integer, String> openFailures = new ConcurrentSkipListMap<>();
 
     /** The membership change or leadership transfer in progress, by group. */
@@ -99,6 +104,15 @@ final class LocalReplicas {
     boolean hasAnyVoter(int groupId, Collection<Integer> nodeIds) {
         Replica<?> replica = replicas.get(groupId);
         return replica != null && replica.isCaughtUp() && !Collections.disjoint(replica.getMemberNodeIds(), nodeIds);
+    }
+
+    /** Returns whether all the nodes answer that they know no committed membership change of their group. Blocks. */
+    boolean areRemoteReplicasEmpty(Map<Integer, List<Integer>> nodeIdsByGroup) {
+        List<ListenableFuture<Membership>> calls = new ArrayList<>();
+        nodeIdsByGroup.forEach((groupId, nodeIds) ->
+                nodeIds.forEach(peerId -> calls.add(memberships.fetchMembership(peerId, groupId))));
+        return Objects.requireNonNull(Futures.getUnchecked(Futures.successfulAsList(calls))).stream()
+                .allMatch(answer -> answer != null && answer.getLogIndex() == 0 && !answer.getConfirmed());
     }
 
     boolean hasControlReplica() {
@@ -160,10 +174,24 @@ final class LocalReplicas {
                         view.getPlacement(groupId).getLeavingNodeIdsList().stream()
                                 .flatMap(id -> view.findMember(id).stream())
                                 .toList());
-            } else {
-                openFailures.remove(groupId);
+            } else if (openFailures.containsKey(groupId) && !replicas.containsKey(groupId)) {
+                recheckStorage(groupId);
             }
         }
+    }
+
+    private void recheckStorage(int partition) {
+        try {
+            roles.checkStorageWritable(partition);
+            openFailures.remove(partition);
+            LOG.info("The files of group {} can be written again", partition);
+        } catch (IOException exception) {
+            openFailures.put(partition, describeOpenFailure(exception));
+        }
+    }
+
+    private static String describeOpenFailure(@Nullable IOException cause) {
+        return "the replica cannot be opened: " + cause;
     }
 
     /** A partition that cannot be opened must not stop the node's reports or its other replicas. */
@@ -175,7 +203,7 @@ final class LocalReplicas {
             if (groupId == ReplicaHost.CONTROL_GROUP_ID) {
                 throw exception;
             }
-            if (openFailures.put(groupId, "the replica cannot be opened: " + exception.getCause()) == null) {
+            if (openFailures.put(groupId, describeOpenFailure(exception.getCause())) == null) {
                 LOG.warn("Cannot open the replica of group {}; every poll retries", groupId, exception);
             }
         }
@@ -188,6 +216,10 @@ final class LocalReplicas {
                 removalChecks.remove(groupId);
             } else if (checkRemoval(view.getPlacement(groupId))) {
                 LOG.info("Deleting the replica of group {}, which has moved to other nodes", groupId);
+                String failure = getReplica(groupId).getFailure();
+                if (failure != null && groupId != ReplicaHost.CONTROL_GROUP_ID) {
+                    openFailures.put(groupId, failure);
+                }
                 deleteReplica(groupId);
             }
         }

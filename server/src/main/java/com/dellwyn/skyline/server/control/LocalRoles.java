@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.StateMachine;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -22,6 +23,9 @@ public interface LocalRoles {
     Set<Integer> getRecoveredGroupIds();
 
     void deleteReplica(int groupId);
+
+    /** Throws unless a new replica of {@code partition}, which has none here, could create its files. */
+    void checkStorageWritable(int partition) throws IOException;
 
     /** Returns why no replica of this node can take part in its group, or null. Called from any thread. */
     @Nullable

@@ -243,7 +243,10 @@ public final class GatewayRole implements AutoCloseable {
         }
         queries.restartRecovery();
         if (!hasRejoined) {
-            return Status.UNAVAILABLE.withDescription("the node's replicas have not rejoined their groups");
+            return Status.UNAVAILABLE.withDescription(
+                    admin.hasStorageFailure()
+                            ? "the node's replicas cannot use data_dir, and status names the cause"
+                            : "the node's replicas have not rejoined their groups");
         }
         return status.isOk() ? Status.UNAVAILABLE.withDescription(LOADING_ZONES_REASON) : status;
     }

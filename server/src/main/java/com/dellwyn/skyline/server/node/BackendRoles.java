@@ -27,6 +27,7 @@ import com.dellwyn.skyline.server.transport.LivenessService;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -147,6 +148,12 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         } else {
             partitionRole.deletePartition(groupId);
         }
+    }
+
+    @Override
+    public void checkStorageWritable(int partition) throws IOException {
+        partitionRole.checkFeedWritable(partition);
+        raftHost.checkSnapshotsWritable();
     }
 
     @Override

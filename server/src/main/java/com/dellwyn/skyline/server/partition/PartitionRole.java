@@ -95,13 +95,7 @@ public final class PartitionRole implements AutoCloseable {
         HostedPartition hosted = partitions.get(partition);
         if (hosted == null) {
             try {
-                ChangeFeed feed = new ChangeFeed(
-                        new FeedFiles(
-                                feedDirectory.resolve(Integer.toString(partition)),
-                                environment.views().get().getClusterId(),
-                                partition),
-                        runtime::getMonotonicNs,
-                        host.getDisk());
+                ChangeFeed feed = new ChangeFeed(getFeedFiles(partition), runtime::getMonotonicNs, host.getDisk());
                 hosted = new HostedPartition(partition, feed, environment);
             } catch (IOException exception) {
                 throw new UncheckedIOException("cannot open the change feed of partition " + partition, exception);
@@ -110,6 +104,11 @@ public final class PartitionRole implements AutoCloseable {
             partitions.put(partition, hosted);
         }
         return hosted.getReplica();
+    }
+
+    /** Throws unless a new replica of {@code partition}, which has none here, could write its change feed. */
+    public synchronized void checkFeedWritable(int partition) throws IOException {
+        getFeedFiles(partition).checkWritable(host.getDisk());
     }
 
     /** Stops a replica that has left its group, and deletes its state and its change feed. */
@@ -156,6 +155,13 @@ public final class PartitionRole implements AutoCloseable {
     public void close() {
         proposalExecutor.close();
         feeds.close();
+    }
+
+    private FeedFiles getFeedFiles(int partition) {
+        return new FeedFiles(
+                feedDirectory.resolve(Integer.toString(partition)),
+                environment.views().get().getClusterId(),
+                partition);
     }
 
     /** A node encodes one snapshot at a time, which is about as large as the rows of its replica. */

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -24,6 +25,15 @@ public interface Disk {
 
     default void sync(FileChannel file) throws IOException {
         file.force(false);
+    }
+
+    /** Throws unless a new file in {@code directory} can be written. It does not sync, which could block for long. */
+    default void checkWritable(Path directory) throws IOException {
+        Path path = directory.resolve("probe.tmp");
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            write(file, ByteBuffer.allocate(4096), 0);
+        }
+        Files.delete(path);
     }
 
     /** Like {@link #readBytes}, for the reads of snapshots. */

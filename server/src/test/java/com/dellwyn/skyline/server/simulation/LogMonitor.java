@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ final class LogMonitor extends TurboFilter {
     /** The monitor of the simulation to which a thread belongs. */
     private static final InheritableThreadLocal<LogMonitor> THREAD_MONITOR = new InheritableThreadLocal<>();
 
+    private final List<String> expectedErrors = new ArrayList<>(EXPECTED_ERRORS);
     private final Simulation simulation;
     private final Thread driverThread = Thread.currentThread();
 
@@ -36,6 +38,10 @@ final class LogMonitor extends TurboFilter {
         THREAD_MONITOR.set(this);
         start();
         LOGGERS.addTurboFilter(this);
+    }
+
+    void expectError(String text) {
+        expectedErrors.add(text);
     }
 
     void uninstall() {
@@ -61,7 +67,7 @@ final class LogMonitor extends TurboFilter {
             FormattingTuple message = MessageFormatter.arrayFormat(format, arguments);
             Throwable cause = thrown != null ? thrown : message.getThrowable();
             simulation.log("%s %s %s %s", thread.getName(), level, message.getMessage(), cause == null ? "" : cause);
-            if (level == Level.ERROR && EXPECTED_ERRORS.stream().noneMatch((message.getMessage() + cause)::contains)) {
+            if (level == Level.ERROR && expectedErrors.stream().noneMatch((message.getMessage() + cause)::contains)) {
                 simulation.reportViolation(thread.getName() + " logged: " + message.getMessage() + ": " + cause, cause);
             }
         }

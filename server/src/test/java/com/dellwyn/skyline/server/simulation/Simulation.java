@@ -147,6 +147,11 @@ public final class Simulation implements AutoCloseable {
         }
     }
 
+    /** From now on, a logged error that contains {@code text} is no violation. */
+    public void expectError(String text) {
+        logMonitor.expectError(text);
+    }
+
     /** Ends the run after the current event. Unlike an exception, this cannot be caught by the simulated code. */
     public void reportViolation(String message, @Nullable Throwable cause) {
         if (failure == null) {

@@ -2,7 +2,9 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
@@ -10,12 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A node that cannot create the feed directory of one partition. */
+/** A node that cannot create the files of a partition. */
 final class UnopenedFeedTest {
+    /** After this many updates of the fleet, a new replica needs a snapshot. */
+    private static final int SNAPSHOT_ROUND_COUNT = 100;
+
     @Test
     void nodeReportsTheCauseAndRejoinsAfterTheRepair() {
         SeedRunner.runSeed(1, simulation -> {
@@ -45,7 +49,6 @@ final class UnopenedFeedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the failure ends with the assignment", withExceptions = AssertionError.class)
     void newNodeThatCanOpenNoFeedKeepsReportingThat() {
         SeedRunner.runSeed(1, simulation -> {
             OperatedCluster operator = new OperatedCluster(simulation, 3);
@@ -57,23 +60,79 @@ final class UnopenedFeedTest {
                     "the admission",
                     () -> operator.cluster.getLatestView().findMember(4).isPresent());
             assertThatNoException().isThrownBy(() -> {
-                Path feedDirectory = Files.createDirectories(directory.resolve("feed"));
-                for (int partition = 0;
-                        partition < operator.cluster.getLatestView().getPartitionCount();
-                        partition++) {
-                    Files.createFile(feedDirectory.resolve(Integer.toString(partition)));
+                Files.createDirectories(directory.resolve("feed"));
+                for (Path file : listFeedPaths(operator, 4)) {
+                    Files.createFile(file);
                 }
             });
-            BooleanSupplier reportsFailure = () -> operator.cluster
-                    .getLatestView()
-                    .findMember(4)
-                    .filter(Member::hasStorageFailures)
-                    .isPresent();
-            operator.waitUntil("the report", reportsFailure);
+            operator.waitUntil("the report", () -> reportsFailure(operator));
 
-            assertThat(simulation.runUntil(() -> !reportsFailure.getAsBoolean(), Duration.ofMinutes(2)))
+            assertThat(simulation.runUntil(() -> !reportsFailure(operator), Duration.ofMinutes(2)))
                     .as("the failure has ended")
                     .isFalse();
+            assertThat(operator.cluster.getNode(4).isReady()).as("ready").isFalse();
+            assertThat(operator.getStatus(1).getProblemsList())
+                    .singleElement(STRING)
+                    .contains("Replicas of node 4 are down", "feed/");
+            assertThat(hostsPartition(operator, 4)).as("assigned").isFalse();
+
+            for (Path file : listFeedPaths(operator, 4)) {
+                assertThatNoException().isThrownBy(() -> Files.delete(file));
+            }
+            waitUntilRepaired(operator);
         });
+    }
+
+    /** Its replicas open, and fail only at the snapshot of their leader. */
+    @Test
+    void nodeThatCanStoreNoSnapshotKeepsReportingThatAfterItsReplicasHaveMoved() {
+        SeedRunner.runSeed(1, simulation -> {
+            OperatedCluster operator = new OperatedCluster(simulation, 3);
+            operator.cluster.start();
+            for (int round = 0; round < SNAPSHOT_ROUND_COUNT; round++) {
+                operator.storeFleet(1);
+            }
+            operator.startNodes(List.of(4));
+            Path directory = operator.getMachine(4).getDisk().getDirectory().resolve("raft/snapshots");
+            operator.waitUntil("the snapshot directory", () -> Files.exists(directory));
+            simulation.expectError("NoSuchFileException: " + directory);
+            assertThatNoException().isThrownBy(() -> Files.delete(directory));
+            operator.waitUntil("the report", () -> reportsFailure(operator));
+
+            assertThat(simulation.runUntil(() -> !reportsFailure(operator), Duration.ofMinutes(1)))
+                    .as("the failure has ended")
+                    .isFalse();
+            assertThat(hostsPartition(operator, 4)).as("assigned").isFalse();
+
+            assertThatNoException().isThrownBy(() -> Files.createDirectory(directory));
+            waitUntilRepaired(operator);
+        });
+    }
+
+    private static void waitUntilRepaired(OperatedCluster operator) {
+        operator.waitUntil("a new replica", () -> hostsPartition(operator, 4));
+        operator.waitUntil("the end of the moves", () -> operator.cluster.findPendingWork() == null);
+        operator.waitUntilReady(List.of(4));
+        assertThat(operator.getStatus(1).getProblemsList()).isEmpty();
+    }
+
+    private static boolean reportsFailure(OperatedCluster operator) {
+        return operator.cluster
+                .getLatestView()
+                .findMember(4)
+                .filter(Member::hasStorageFailures)
+                .isPresent();
+    }
+
+    private static boolean hostsPartition(OperatedCluster operator, int nodeId) {
+        return operator.cluster.getLatestView().getState().getPartitionsList().stream()
+                .anyMatch(group -> StateView.getHostNodeIds(group).contains(nodeId));
+    }
+
+    private static List<Path> listFeedPaths(OperatedCluster operator, int nodeId) {
+        Path directory = operator.getMachine(nodeId).getDisk().getDirectory();
+        return IntStream.range(0, operator.cluster.settings.partitionCount())
+                .mapToObj(partition -> directory.resolve("feed/" + partition))
+                .toList();
     }
 }

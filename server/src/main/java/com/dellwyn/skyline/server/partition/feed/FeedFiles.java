@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.feed;
 
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.replication.Disk;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,6 +65,15 @@ public record FeedFiles(Path directory, String clusterId, int partition) {
             Files.createFile(marker);
         }
         return filesByStart;
+    }
+
+    /** Throws unless the feed, which must be closed, can be opened and written. It leaves no empty directory. */
+    public void checkWritable(Disk disk) throws IOException {
+        openFiles();
+        disk.checkWritable(directory);
+        if (listEntries().equals(List.of(directory.resolve(MIGRATED_MARKER)))) {
+            deleteDirectory();
+        }
     }
 
     void deleteDirectory() throws IOException {

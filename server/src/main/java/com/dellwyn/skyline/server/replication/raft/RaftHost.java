@@ -40,15 +40,17 @@ import org.slf4j.LoggerFactory;
 public final class RaftHost implements ReplicaHost {
     /** What an operator accepts by calling {@link #forceRecovery}. */
     public static final String FORCE_RECOVERY_WARNING =
-            "Acknowledged writes are lost if their only intact copies were on the nodes that are declared lost, on emptied disks or in corrupt files. Erase the data directory of a lost node before it starts again.";
+            "Acknowledged writes are lost if their only intact copies were on the nodes that are declared lost, on emptied disks or in corrupt files. Give a lost node a new data_dir before it starts again, and keep the old one, which may hold the only copy of such writes.";
 
     private static final Logger LOG = LoggerFactory.getLogger(RaftHost.class);
     private static final long TICK_INTERVAL_MS = 50;
+    private static final String SNAPSHOT_DIRECTORY_NAME = "snapshots";
 
     private final Map<Integer, RaftReplica<?>> replicas = new ConcurrentHashMap<>();
     private final AtomicBoolean closed = new AtomicBoolean();
     private final AtomicLong logBytes = new AtomicLong();
     private final FileChannel lockFile;
+    private final Path snapshotDirectory;
     private final HostContext context;
     private final ReplicationService service;
     private final Set<Integer> recoveredGroupIds;
@@ -66,6 +68,7 @@ public final class RaftHost implements ReplicaHost {
             StorageOptions options,
             NodeRuntime runtime) {
         Path directory = dataDirectory.resolve("raft");
+        snapshotDirectory = directory.resolve(SNAPSHOT_DIRECTORY_NAME);
         try {
             lockFile = lockDirectory(directory);
             try {
@@ -112,6 +115,11 @@ public final class RaftHost implements ReplicaHost {
         }
         String logFailure = context.getWriteAheadLog().getFailure();
         return logFailure != null ? logFailure : context.snapshots().getFailure();
+    }
+
+    /** Throws unless a snapshot file can be created. Thread-safe. */
+    public void checkSnapshotsWritable() throws IOException {
+        getDisk().checkWritable(snapshotDirectory);
     }
 
     /** Returns the groups that had state on disk when this host started. */
@@ -235,7 +243,7 @@ public final class RaftHost implements ReplicaHost {
             throws IOException {
         EventLoop loop = new EventLoop(runtime, "raft-" + nodeId);
         PeerTimeouts timeouts = new PeerTimeouts();
-        SnapshotFiles snapshotFiles = new SnapshotFiles(directory.resolve("snapshots"), options.disk());
+        SnapshotFiles snapshotFiles = new SnapshotFiles(directory.resolve(SNAPSHOT_DIRECTORY_NAME), options.disk());
         options.checkClusterIds(snapshotFiles.getClusterIds());
         LogStore logs =
                 new LogStore(directory.resolve("log"), nodeId, snapshotFiles.getPositions(), options, metrics, runtime);
