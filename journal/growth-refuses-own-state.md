@@ -15,6 +15,14 @@ Found by a tester, a model, on real processes without any fault. It is a regress
 **Rejected, not built.** Accepting every move that has only begun would let a history that was abandoned during a move overwrite the partition.
 Delaying moves in the planner would delay repairs, and a follower can store its rejoin after its last report.
 
-**Cost.** No additional message or write. The remaining costs of the stored rejoins still apply: a node refuses a move that reaches it together with a merge, or after its own restart from mostly unknown control nodes.
+**Second fix.** A node still refused a move that reached it together with a merge, or after its own restart from mostly unknown control nodes. If all hosts of a partition stopped just as it began to move, they refused for good, and had the only copies.
+The node now follows any state whose moves keep all known hosts, once each added host has answered that it knows no committed membership change. Such a replica is no voter and was no committed learner, so it cannot replace the log.
+The messages that advised moving `data_dir` aside or erasing it now say to keep it, because it may hold the only copy.
 
-**Tests.** `ClusterGrowthTest`. All 7 cases fail without the fix.
+**Open.** A replica that was *replaced* while its node was down with a stored rejoin is still refused in those two cases, so that node needs another `data_dir`. Its peers have all its updates.
+No fix was built: the node has the same disk and receives the same state as a restored node that meets the later nodes, which must refuse. Telling them apart needs an id of the rejoin in the log and in the state.
+
+**Cost.** One membership request per added replica and report, only while the node would otherwise refuse. It delays the report by up to 1.5 s if that host is unreachable, and the node learns that host's address.
+
+**Tests.** `ClusterGrowthTest`. Its first 7 cases fail without the first fix, and `hostsFollowAMoveThatBeganAsTheyStopped` without the second. No test has a merge during such a move.
+`ControlRestoreTest.nodeThatHasServedWithoutControlReturnsAfterControlHasBeenReplacedToo` is expected to fail.

@@ -211,7 +211,7 @@ final class ControlLeader {
                 state,
                 reports.createObservation(runtime.getMonotonicMs(), state.getMembersCount()))) {
             response.setSupersededReason(
-                    "This node joined after the copies from which the other nodes were restored. Restore their later data directories, or move this data_dir aside and start this node again");
+                    "This node joined after the copies from which the other nodes were restored. Keep data_dir, which may hold the only copy of later updates. Restore their later data directories, or give this node another data_dir");
         }
         return response;
     }

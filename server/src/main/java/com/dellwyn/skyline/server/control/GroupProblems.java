@@ -72,7 +72,7 @@ final class GroupProblems {
         if (replica.getAbandoned()) {
             addProblem(
                     replica.getGroupId(),
-                    "Node %d joined after the copies from which the other nodes were restored, and stays out. Restore their later data directories, or move that of node %d aside and restart it."
+                    "Node %d joined after the copies from which the other nodes were restored, and stays out. Restore their later data directories, or give node %d another data_dir and keep the old one, which may hold the only copy of later updates."
                             .formatted(nodeId, nodeId));
         } else if (replica.getDamagedNodeIdsCount() > 0) {
             addProblem(

@@ -13,6 +13,8 @@ import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -31,6 +33,9 @@ final class RollbackFence {
 
     /** After a longer pause, the other nodes may have been restored. */
     private static final long MIN_PAUSE_MS = 5000;
+
+    private static final String REJOIN_ADVICE =
+            "Only if an export from the other nodes, with this one stopped, has all updates, give this node another data_dir";
 
     private final ControlOptions options;
     private final ViewStore views;
@@ -194,8 +199,8 @@ final class RollbackFence {
                                 nodeId, state, views.get().getState()));
         if (isRefused) {
             refusalLog.warn(
-                    "This node has run on a restored copy, and does not follow the control group of nodes %s, which joined after that copy. Start the other restored nodes. If that group is the intended one, move this data_dir aside and restart this node"
-                            .formatted(StateView.getHostNodeIds(state.getControlGroup())));
+                    "This node has run on a restored copy, and does not follow the control group of nodes %s, which joined after that copy. Keep data_dir, which may hold the only copy of acknowledged updates, and start the other restored nodes. %s"
+                            .formatted(StateView.getHostNodeIds(state.getControlGroup()), REJOIN_ADVICE));
         }
         return isRefused;
     }
@@ -214,11 +219,12 @@ final class RollbackFence {
                 .toList();
         boolean isRefused = !movedGroupIds.isEmpty()
                 && (state.getMergeBaseVersion() >= view.getVersion()
-                        || !(hasKnownControlGroup(state) || continuesConfirmedEpoch(state)));
+                        || !(hasKnownControlGroup(state) || continuesConfirmedEpoch(state)))
+                && !onlyAddsEmptyReplicas(state, movedGroupIds);
         if (isRefused) {
             refusalLog.warn(
-                    "This node has run on a restored copy, and does not follow a state that has moved partitions %s, which may have acknowledged updates here. Start the other restored nodes, and stop the later ones. If that state is the intended one, move this data_dir aside and restart this node"
-                            .formatted(movedGroupIds));
+                    "This node has run on a restored copy, and does not follow a state that has moved partitions %s, which may have acknowledged updates here. Keep data_dir, which may hold their only copy. After a rollback, start the other restored nodes, and stop the later ones. Otherwise start the new hosts of those partitions. %s"
+                            .formatted(movedGroupIds, REJOIN_ADVICE));
         }
         return isRefused;
     }
@@ -240,10 +246,35 @@ final class RollbackFence {
                 && state.getEpochsList().contains(epochs.getLast());
     }
 
-    private boolean hasMovedWithoutReplica(GroupPlacement known, GroupPlacement offered) {
-        List<Integer> addedIds = StateView.getHostNodeIds(offered).stream()
+    /**
+     * Such moves keep all hosts, and bring no log that could replace theirs, whichever history has planned them. They
+     * cannot continue until a leader among those hosts follows {@code state}.
+     */
+    private boolean onlyAddsEmptyReplicas(ClusterState state, List<Integer> groupIds) {
+        Map<Integer, List<Integer>> addedIdsByGroup = new TreeMap<>();
+        for (int groupId : groupIds) {
+            GroupPlacement known = views.get().getPlacement(groupId);
+            GroupPlacement offered = state.getPartitions(groupId);
+            if (offered.getMovingSinceVersion() == 0
+                    || !StateView.getHostNodeIds(offered).containsAll(StateView.getHostNodeIds(known))) {
+                return false;
+            }
+            addedIdsByGroup.put(groupId, listAddedHosts(known, offered));
+        }
+        state.getMembersList().stream()
+                .filter(member -> addedIdsByGroup.values().stream().anyMatch(ids -> ids.contains(member.getNodeId())))
+                .forEach(member -> views.addAddressHint(member.getNodeId(), member.getPeerAddress()));
+        return replicas.areRemoteReplicasEmpty(addedIdsByGroup);
+    }
+
+    private static List<Integer> listAddedHosts(GroupPlacement known, GroupPlacement offered) {
+        return StateView.getHostNodeIds(offered).stream()
                 .filter(nodeId -> !StateView.getHostNodeIds(known).contains(nodeId))
                 .toList();
+    }
+
+    private boolean hasMovedWithoutReplica(GroupPlacement known, GroupPlacement offered) {
+        List<Integer> addedIds = listAddedHosts(known, offered);
         return offered.getGeneration() > known.getGeneration()
                 && !addedIds.isEmpty()
                 && !replicas.hasAnyVoter(known.getGroupId(), addedIds);

@@ -126,7 +126,7 @@ final class SoleMemberFence {
             return runs.getRunIdsList();
         } catch (IOException e) {
             throw new ClusterMismatchException(
-                    "%s is unreadable: %s. Delete it if this cluster has one node, and move data_dir aside otherwise"
+                    "%s is unreadable: %s. Delete that file if this cluster has one node. Otherwise keep data_dir, and give this node another one"
                             .formatted(runsFile, e.getMessage()));
         }
     }

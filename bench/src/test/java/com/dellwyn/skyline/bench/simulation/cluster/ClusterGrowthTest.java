@@ -66,6 +66,36 @@ final class ClusterGrowthTest {
         });
     }
 
+    /** They have the only copies, and restart with a view that lists none of the new control nodes. */
+    @Test
+    void hostsFollowAMoveThatBeganAsTheyStopped() {
+        OperatedCluster.runSeeds(3, operator -> {
+            List<Integer> hostIds = List.of(2, 3);
+            List<Integer> controlIds = List.of(1, 4, 5);
+            operator.setSeeds(List.of(1));
+            operator.cluster.editSettings(settings -> settings.setInitialNodeCount(3));
+            operator.setRoles(List.of(1), Roles.CONTROL);
+            operator.setRoles(hostIds, Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+            operator.startNodes(GROWN_IDS);
+            operator.storeFleet(2);
+            operator.runFor(3);
+
+            operator.killNodes(hostIds);
+            operator.startNodes(List.of(4, 5));
+            operator.runFor(10);
+            assertThat(operator.cluster.getLatestView().getState().getPartitionsList())
+                    .anyMatch(group -> StateView.getHostNodeIds(group).size() > hostIds.size());
+            operator.killNodes(controlIds);
+            operator.startNodes(hostIds);
+            List<Update> fleet = operator.storeFleet(2);
+            operator.startNodes(controlIds);
+
+            operator.waitUntilReady(List.of(1, 2, 3, 4, 5));
+            operator.waitUntil("three replicas", () -> operator.cluster.findPendingWork() == null);
+            assertThat(operator.exportFleet(4)).hasSameElementsAs(fleet);
+        });
+    }
+
     private static List<Update> storeFleetAndStop(OperatedCluster operator, List<Integer> nodeIds) {
         operator.startNodes(nodeIds);
         List<Update> fleet = operator.storeFleet(nodeIds.getLast());
