@@ -13,7 +13,7 @@ That was incomplete, as a second tester, also a model, showed: when three nodes 
 Outdated samples are now requested at every check. While they are the majority after a forward step and the wait, they count neither in the median nor in the report to other nodes. A backward step is no suspension, so it keeps them.
 A wait without a limit was rejected: two failed replicas of partition 0 would block the writes of other partitions.
 
-**Cost.** A step of over 1 s delays a leader's writes by one round trip. A node whose clock steps forward wrongly while it reaches no majority of the clocks for over 1.5 s uses that clock until it reaches them. From its own clocks it cannot tell that from a suspension.
+**Cost.** A step of over 1 s delays a leader's writes by one round trip. This fix let a node without a majority of the clocks use a wrong one, which [a later fix](cut-off-node-uses-wrong-clock.md) ended.
 A node that is down is asked twice a second after a step, instead of every 5 s.
 
 **Tests.** `ClusterTimeTest.suspensionCausesNoPermanentRefusalAndNoOldTime`, `nodeThatResumesBeforeTheOthersUsesNoOldTime` and `wrongStepWhileTheOthersArePausedHasNoEffectAfterTheirResume`. `clockThatKeepsSteppingWhileANodeIsDownBlocksNoUpdate` guards against a wait that never ends.

@@ -179,7 +179,9 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             command.setSequenceBase(Sequences.drawBase(runtime.getRandom()));
         }
         if (command.hasUpdates()) {
-            if (!environment.clock().isReady()) {
+            if (!environment
+                    .clock()
+                    .isReady(() -> getReplica().getMemberNodeIds().size() > 1)) {
                 return CompletableFuture.failedFuture(Status.FAILED_PRECONDITION
                         .withDescription("this node has not yet compared its clock with the others")
                         .asRuntimeException());

@@ -8,21 +8,26 @@ import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.server.proto.partition.WallTime;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Wrong wall clocks and the expiry of positions, on three nodes. */
+/** Wrong wall clocks and the expiry of positions. */
 final class ClusterTimeTest {
     private static final int TTL_SECONDS = 60;
+    private static final String APPLIED = "applied";
 
     @ParameterizedTest
     @ValueSource(ints = {30, 86_400, -86_400})
@@ -107,11 +112,8 @@ final class ClusterTimeTest {
                     .build();
 
             setOthersPaused(cluster, nodeId, false);
-            // The partition may have no leader yet.
-            assertThat(awaitResult(simulation, gateway.getFleet().applyUpdates(current))
-                            .getResults(0))
-                    .matches(result ->
-                            result.getApplied() || result.getError().getCode().equals("UNAVAILABLE"));
+            // The partition may have no leader yet, and the gateway no other clock.
+            assertThat(awaitOutcome(simulation, gateway, current)).isIn(APPLIED, "UNAVAILABLE");
             simulation.runFor(Duration.ofMillis(1_500));
             applyUpdate(simulation, gateway, createTruck("B").setAvailable(false));
 
@@ -147,6 +149,92 @@ final class ClusterTimeTest {
                     .extracting(result -> result.getError().getCode())
                     .containsExactly("", "INVALID_ARGUMENT");
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"240, 0", "86400, 0", "-86400, 0", "240, 2000"})
+    void wrongStepOfALeaderWithoutPartitionZeroHasNoEffect(int offsetSeconds, int replyDelayMs) {
+        runWithoutPartitionZero((simulation, cluster, leaderId) -> {
+            cluster.network.setResponseDelay(reply -> Duration.ofMillis(reply instanceof WallTime ? replyDelayMs : 0));
+            cluster.getNode(leaderId).process.shiftWallClock(Duration.ofSeconds(offsetSeconds));
+            simulation.runFor(Duration.ofSeconds(3));
+
+            assertAssignsTimeOfClock(simulation, cluster, leaderId, offsetSeconds * -1_000L);
+        });
+    }
+
+    @Test
+    void suspensionOfALeaderWithoutPartitionZeroGivesNoOldTime() {
+        runWithoutPartitionZero((simulation, cluster, leaderId) -> {
+            cluster.machines.forEach(machine -> machine.getProcess().shiftWallClock(Duration.ofMinutes(10)));
+            simulation.runFor(Duration.ofSeconds(3));
+
+            assertAssignsTimeOfClock(simulation, cluster, leaderId, 0);
+        });
+    }
+
+    /** Neither the samples from before the suspension nor the leader's own clock is right. */
+    @Test
+    void suspensionAndWrongStepOfALeaderWithoutPartitionZeroHaveNoEffect() {
+        runWithoutPartitionZero((simulation, cluster, leaderId) -> {
+            cluster.machines.forEach(machine -> machine.getProcess().shiftWallClock(Duration.ofMinutes(10)));
+            cluster.getNode(leaderId).process.shiftWallClock(Duration.ofMinutes(4));
+            simulation.runFor(Duration.ofSeconds(3));
+
+            assertAssignsTimeOfClock(simulation, cluster, leaderId, -240_000);
+        });
+    }
+
+    @Test
+    void wrongClockOfANodeThatStartsWithoutPartitionZeroHasNoEffect() {
+        runWithoutPartitionZero((simulation, cluster, leaderId) -> {
+            SimulatedMachine machine = cluster.machines.get(leaderId - 1);
+            machine.stop(false);
+            machine.start();
+            machine.getProcess().shiftWallClock(Duration.ofDays(-1));
+            simulation.runFor(Duration.ofSeconds(15));
+
+            assertAssignsTimeOfClock(simulation, cluster, leaderId, 86_400_000);
+        });
+    }
+
+    @Test
+    void isolatedGatewayWithAWrongClockAcceptsNoFutureTime() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+            ClusterNode gateway = cluster.getNode(1);
+            setOthersPaused(cluster, 1, true);
+            gateway.process.shiftWallClock(Duration.ofDays(1));
+            simulation.runFor(Duration.ofMillis(2_200));
+            simulation.schedule(Duration.ofMillis(100), () -> setOthersPaused(cluster, 1, false));
+            long wrongMs = gateway.process.getWallTime().toEpochMilli();
+
+            assertThat(awaitOutcome(
+                            simulation, gateway, createRequest(createTruck("T").setObservedAtMs(wrongMs))))
+                    .isEqualTo("UNAVAILABLE");
+        });
+    }
+
+    /** Both nodes read the same clocks and samples if instead node 1 steps forward wrongly, and nothing is suspended. */
+    @Test
+    @ExpectedToFail(
+            value = "a clock that stood still in a suspension agrees with the sample of a node that is down",
+            withExceptions = AssertionError.class)
+    void clockThatStandsStillInASuspensionWhileANodeIsDownHasNoEffect() {
+        CompletableFuture<String> outcome = new CompletableFuture<>();
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+            simulation.runFor(Duration.ofSeconds(6));
+            cluster.machines.getLast().stop(false);
+            ClusterNode gateway = cluster.getNode(1);
+            gateway.process.shiftWallClock(Duration.ofMinutes(10));
+            simulation.runFor(Duration.ofSeconds(10));
+            long nowMs = gateway.process.getWallTime().toEpochMilli();
+            outcome.complete(awaitOutcome(
+                    simulation, gateway, createRequest(createTruck("T").setObservedAtMs(nowMs))));
+        });
+
+        assertThat(outcome).isCompletedWithValue(APPLIED);
     }
 
     /** After an hour a partition may have forgotten that it executed the batch. */
@@ -246,6 +334,67 @@ final class ClusterTimeTest {
         });
     }
 
+    private interface LeaderScenario {
+        void runScenario(Simulation simulation, SimulatedCluster cluster, int leaderId);
+    }
+
+    /** Runs {@code scenario} with the leader of truck T, which reaches no replica of partition 0. */
+    private static void runWithoutPartitionZero(LeaderScenario scenario) {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = new SimulatedCluster(simulation, ClusterSettings.createSmall(6));
+            cluster.start();
+            simulation.runFor(Duration.ofSeconds(6));
+            List<Integer> nodeIds = cluster.getLatestView().getReplicaNodeIds(1);
+            List<Integer> otherIds = cluster.getLatestView().getReplicaNodeIds(0);
+            assertThat(nodeIds).doesNotContainAnyElementsOf(otherIds);
+            ClusterNode leader = cluster.getNode(nodeIds.getFirst());
+            applyUpdate(simulation, leader, createEasternTruck());
+            assertThat(awaitResult(simulation, leader.getFleet().getTruck("T")).getPartition())
+                    .isOne();
+            for (int otherId : otherIds) {
+                cluster.network.blockLink(otherId, nodeIds.getFirst());
+                cluster.network.blockLink(nodeIds.getFirst(), otherId);
+            }
+            scenario.runScenario(simulation, cluster, nodeIds.getFirst());
+        });
+    }
+
+    /** The correct time is that of the clock of {@code nodeId} plus {@code correctionMs}. */
+    private static void assertAssignsTimeOfClock(
+            Simulation simulation, SimulatedCluster cluster, int nodeId, long correctionMs) {
+        ClusterNode node = cluster.getNode(nodeId);
+        applyUpdate(simulation, node, createEasternTruck());
+        simulation.runFor(Duration.ofSeconds(2));
+        long nowMs = node.process.getWallTime().toEpochMilli() + correctionMs;
+
+        assertThat(awaitOutcome(
+                        simulation, node, createRequest(createEasternTruck().setObservedAtMs(nowMs - 5_000))))
+                .isEmpty();
+        applyUpdate(simulation, node, createEasternTruck().setObservedAtMs(nowMs));
+    }
+
+    private static Update.Builder createEasternTruck() {
+        return createTruck("T").setFixes(0, Fix.newBuilder().setLat(40).setLon(-75));
+    }
+
+    private static UpdateRequest createRequest(Update.Builder update) {
+        return UpdateRequest.newBuilder().addUpdates(update).build();
+    }
+
+    /** Returns {@link #APPLIED}, or the error code of the request or its update, which is empty for a superseded one. */
+    private static String awaitOutcome(Simulation simulation, ClusterNode gateway, UpdateRequest request) {
+        return awaitResult(
+                simulation,
+                gateway.getFleet()
+                        .applyUpdates(request)
+                        .thenApply(response -> response.getResults(0))
+                        .thenApply(result -> result.getApplied()
+                                ? APPLIED
+                                : result.getError().getCode())
+                        .exceptionally(failure ->
+                                Status.fromThrowable(failure).getCode().name()));
+    }
+
     private static void setOthersPaused(SimulatedCluster cluster, int nodeId, boolean isPaused) {
         cluster.machines.stream()
                 .filter(machine -> machine.getNodeId() != nodeId)
@@ -281,10 +430,7 @@ final class ClusterTimeTest {
     }
 
     private static void applyUpdate(Simulation simulation, ClusterNode gateway, Update.Builder update) {
-        UpdateRequest request = UpdateRequest.newBuilder().addUpdates(update).build();
-        assertThat(awaitResult(simulation, gateway.getFleet().applyUpdates(request))
-                        .getResults(0))
-                .matches(result -> result.getApplied());
+        assertThat(awaitOutcome(simulation, gateway, createRequest(update))).isEqualTo(APPLIED);
     }
 
     private static <T> T awaitResult(Simulation simulation, CompletableFuture<T> future) {

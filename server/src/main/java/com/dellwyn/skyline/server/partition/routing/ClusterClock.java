@@ -11,19 +11,30 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The wall clock that assigns and checks the times of updates: the local one, unless it differs from the median of the
- * replicas of partition 0, which placement spreads over machines. With three, one wrong clock has no effect. Thread-safe.
+ * replicas of partition 0, which placement spreads over machines. With three, one wrong clock has no effect. A node that
+ * does not reach them compares the clocks of the other partition nodes. Thread-safe.
  */
 public final class ClusterClock {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
     private static final long SAMPLE_INTERVAL_MS = 5_000;
     private static final long TOLERANCE_MS = 1_000;
     private static final long START_TIMEOUT_MS = 1_500;
+
+    /** Exceeds every round trip with which a leader can be elected. */
+    private static final Duration READING_TIMEOUT = Duration.ofSeconds(10);
+
+    /** The fewest clocks that outvote a wrong one. */
+    private static final int MIN_SAMPLE_COUNT = 3;
 
     private final Peers peers;
     private final NodeRuntime runtime;
@@ -36,6 +47,10 @@ public final class ClusterClock {
     /** The nodes whose samples precede the last step of the local clock. After a suspension, those are too low. */
     private final Set<Integer> outdatedNodeIds = new HashSet<>();
 
+    /** Of any partition nodes, since the last step. Kept only while {@link #needsReadings} holds. */
+    private final ClockReadings readings = new ClockReadings(TOLERANCE_MS);
+
+    private int replicaCount;
     private long startDeadlineMs = Long.MAX_VALUE;
     private long resampleDeadlineMs = Long.MIN_VALUE;
     private long nextSampleMs = Long.MIN_VALUE;
@@ -56,53 +71,82 @@ public final class ClusterClock {
         TaskGuard.repeatTask(executor, CHECK_INTERVAL, this::requestDueSamples);
     }
 
-    /** Returns whether the samples after a start or a step have arrived, or are overdue because their nodes are down. */
-    public synchronized boolean isReady() {
-        return !isResampling()
-                && (runtime.getMonotonicMs() >= startDeadlineMs
-                        || (!offsetsMs.isEmpty()
-                                && offsetsMs.keySet().containsAll(views.get().getReplicaNodeIds(0))));
+    /**
+     * Returns whether a leader may assign times: the samples after a start or a step have arrived, or other clocks replace
+     * those that are overdue. A leader that {@code hasFollowers} and reaches no other clock could commit nothing anyway.
+     */
+    public synchronized boolean isReady(BooleanSupplier hasFollowers) {
+        if (isResampling()) {
+            return false;
+        }
+        if (runtime.getMonotonicMs() < startDeadlineMs) {
+            return !offsetsMs.isEmpty()
+                    && offsetsMs.keySet().containsAll(views.get().getReplicaNodeIds(0));
+        }
+        return !lacksSamples() || offsetsMs.size() > 1 || readings.getNodeCount() > 1 || !hasFollowers.getAsBoolean();
     }
 
-    /** Returns whether the local clock has stepped, and only new samples can tell a wrong clock from a suspension. */
+    /** Returns whether the local clock has stepped, and only other clocks can tell a wrong clock from a suspension. */
     public synchronized boolean isResampling() {
         detectStep();
-        return isMajorityOutdated() && runtime.getMonotonicMs() < resampleDeadlineMs;
+        return isMajorityOutdated()
+                && (runtime.getMonotonicMs() < resampleDeadlineMs
+                        || (mayHaveBeenSuspended() && findConfirmedOffsetMs().isEmpty()));
     }
 
     public synchronized long getTimeMs() {
+        detectStep();
         long localMs = runtime.getWallTime().toEpochMilli();
-        Map<Integer, Long> samplesMs = isResampling() ? offsetsMs : selectUsableOffsetsMs();
-        List<Long> sortedMs = samplesMs.values().stream().sorted().toList();
-        if (sortedMs.size() < 2) {
-            return localMs;
-        }
         long monotonicMs = runtime.getMonotonicMs();
-        long medianMs = Math.clamp(
-                localMs,
-                monotonicMs + sortedMs.get((sortedMs.size() - 1) / 2),
-                monotonicMs + sortedMs.get(sortedMs.size() / 2));
-        return Math.abs(localMs - medianMs) <= TOLERANCE_MS ? localMs : medianMs;
+        long medianMs = computeMedianOffsetMs(localMs - monotonicMs);
+        long timeMs = monotonicMs + (needsReadings() ? findConfirmedOffsetMs().orElse(medianMs) : medianMs);
+        return Math.abs(localMs - timeMs) <= TOLERANCE_MS ? localMs : timeMs;
     }
 
+    /** Omits the samples that a suspension may have made too low. */
     public synchronized WallTime createReport() {
+        detectStep();
         long monotonicMs = runtime.getMonotonicMs();
         WallTime.Builder report =
                 WallTime.newBuilder().setTimeMs(runtime.getWallTime().toEpochMilli());
-        selectUsableOffsetsMs().forEach((nodeId, offsetMs) -> report.putSampledTimesMs(nodeId, monotonicMs + offsetMs));
+        Maps.filterKeys(offsetsMs, nodeId -> !mayHaveBeenSuspended() || !outdatedNodeIds.contains(nodeId))
+                .forEach((nodeId, offsetMs) -> report.putSampledTimesMs(nodeId, monotonicMs + offsetMs));
         return report.build();
+    }
+
+    private long computeMedianOffsetMs(long localOffsetMs) {
+        List<Long> sortedMs = offsetsMs.values().stream().sorted().toList();
+        return sortedMs.size() < 2
+                ? localOffsetMs
+                : Math.clamp(localOffsetMs, sortedMs.get((sortedMs.size() - 1) / 2), sortedMs.get(sortedMs.size() / 2));
+    }
+
+    /** Returns the offset that two present clocks share, or else one and the samples from before the step. */
+    private OptionalLong findConfirmedOffsetMs() {
+        long localOffsetMs = runtime.getWallTime().toEpochMilli() - runtime.getMonotonicMs();
+        OptionalLong sharedMs = readings.findSharedOffsetMs(localOffsetMs);
+        if (sharedMs.isPresent()) {
+            return sharedMs;
+        }
+        long medianMs = computeMedianOffsetMs(localOffsetMs);
+        return readings.countAgreeingNodes(medianMs) > 0 ? OptionalLong.of(medianMs) : OptionalLong.empty();
     }
 
     private boolean isMajorityOutdated() {
         return outdatedNodeIds.size() > Math.max(1, offsetsMs.size() / 2);
     }
 
-    /** A forward step may be a suspension, so a majority of samples from before it must not overrule the local clock. */
-    private Map<Integer, Long> selectUsableOffsetsMs() {
-        detectStep();
-        return isMajorityOutdated() && sampledLocalOffsetMs - preStepLocalOffsetMs > TOLERANCE_MS
-                ? Maps.filterKeys(offsetsMs, nodeId -> !outdatedNodeIds.contains(nodeId))
-                : offsetsMs;
+    /** Returns whether most samples precede a forward step. */
+    private boolean mayHaveBeenSuspended() {
+        return isMajorityOutdated() && sampledLocalOffsetMs - preStepLocalOffsetMs > TOLERANCE_MS;
+    }
+
+    private boolean lacksSamples() {
+        return replicaCount >= MIN_SAMPLE_COUNT && offsetsMs.size() < MIN_SAMPLE_COUNT;
+    }
+
+    private boolean needsReadings() {
+        return mayHaveBeenSuspended() || lacksSamples();
     }
 
     /** A step of the local clock makes all samples due, because the other clocks may have stepped with it. */
@@ -116,6 +160,7 @@ public final class ClusterClock {
         sampledLocalOffsetMs = localOffsetMs;
         nextSampleMs = Long.MIN_VALUE;
         stepCount++;
+        readings.clearReadings();
         if (offsetsMs.isEmpty()) {
             return;
         }
@@ -136,24 +181,40 @@ public final class ClusterClock {
         detectStep();
         ClusterView view = views.get();
         List<Integer> nodeIds = view.getPartitionCount() == 0 ? List.of() : view.getReplicaNodeIds(0);
+        replicaCount = nodeIds.size();
         offsetsMs.keySet().retainAll(nodeIds);
         outdatedNodeIds.retainAll(nodeIds);
         long nowMs = runtime.getMonotonicMs();
         if (!nodeIds.isEmpty()) {
             startDeadlineMs = Math.min(startDeadlineMs, nowMs + START_TIMEOUT_MS);
         }
-        if (nowMs < nextSampleMs) {
-            return nodeIds.stream()
-                    .filter(nodeId -> !offsetsMs.containsKey(nodeId) || outdatedNodeIds.contains(nodeId))
-                    .toList();
+        if (!needsReadings()) {
+            readings.clearReadings();
         }
-        nextSampleMs = nowMs + SAMPLE_INTERVAL_MS;
-        sampledLocalOffsetMs = runtime.getWallTime().toEpochMilli() - nowMs;
-        return nodeIds;
+        boolean areAllDue = nowMs >= nextSampleMs;
+        if (areAllDue) {
+            nextSampleMs = nowMs + SAMPLE_INTERVAL_MS;
+            sampledLocalOffsetMs = runtime.getWallTime().toEpochMilli() - nowMs;
+        }
+        Stream<Integer> dueNodeIds = nodeIds.stream()
+                .filter(nodeId -> areAllDue || !offsetsMs.containsKey(nodeId) || outdatedNodeIds.contains(nodeId));
+        // The other partition nodes are asked only in the last second of a wait, and after it.
+        boolean areSamplesOverdue = needsReadings()
+                && nowMs + TOLERANCE_MS >= Math.max(startDeadlineMs, resampleDeadlineMs)
+                && (areAllDue || readings.getNodeCount() < MIN_SAMPLE_COUNT);
+        Stream<Integer> otherNodeIds = IntStream.range(0, areSamplesOverdue ? view.getPartitionCount() : 0)
+                .mapToObj(view::getReplicaNodeIds)
+                .flatMap(List::stream)
+                .filter(nodeId -> areAllDue || !readings.hasNode(nodeId));
+        return Stream.concat(dueNodeIds, otherNodeIds).distinct().toList();
     }
 
     private synchronized long getStepCount() {
         return stepCount;
+    }
+
+    private synchronized Duration getRequestTimeout() {
+        return needsReadings() ? READING_TIMEOUT : Duration.ofMillis(TOLERANCE_MS);
     }
 
     private void requestSample(int nodeId) {
@@ -161,7 +222,7 @@ public final class ClusterClock {
         long sentStepCount = getStepCount();
         peers.startCall(
                 nodeId,
-                Duration.ofMillis(TOLERANCE_MS),
+                getRequestTimeout(),
                 stub -> stub.getWallTime(WallTimeRequest.getDefaultInstance()),
                 response -> response.ifPresent(time -> recordSample(nodeId, sentMs, sentStepCount, time)));
     }
@@ -170,10 +231,18 @@ public final class ClusterClock {
         detectStep();
         long roundTripMs = runtime.getMonotonicMs() - sentMs;
         // After a pause of this node, a response can overtake its deadline. A suspension is in no round trip.
-        if (roundTripMs <= TOLERANCE_MS && sentStepCount == stepCount) {
-            outdatedNodeIds.remove(nodeId);
+        if (sentStepCount != stepCount || roundTripMs > READING_TIMEOUT.toMillis()) {
+            return;
+        }
+        if (needsReadings()) {
+            readings.recordReading(nodeId, report.getTimeMs(), sentMs, sentMs + roundTripMs);
+        }
+        if (roundTripMs <= TOLERANCE_MS) {
             long reportMs = sentMs + roundTripMs / 2;
-            offsetsMs.put(nodeId, report.getTimeMs() - reportMs);
+            if (views.get().getReplicaNodeIds(0).contains(nodeId)) {
+                outdatedNodeIds.remove(nodeId);
+                offsetsMs.put(nodeId, report.getTimeMs() - reportMs);
+            }
             // A node that starts while another is down would otherwise have no majority of clocks.
             report.getSampledTimesMsMap()
                     .forEach((otherId, timeMs) -> offsetsMs.putIfAbsent(otherId, timeMs - reportMs));
