@@ -8,4 +8,6 @@
 
 **Cost.** On such a link, each page first spends up to 4.5 s on the short attempts. A first search during an outage can take 1.5 s longer, until the monitor has found the node unreachable.
 
+The timeouts of all reads also [grow with the round trip](updates-on-slow-links.md#fixed-timeouts).
+
 **Test.** `SlowLinkReadTest`, on virtual time. No real link was slowed.

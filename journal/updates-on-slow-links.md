@@ -15,7 +15,30 @@ The schedule for a silent node is now the original one. The real runs and the on
 
 **Cost.** A silent node has up to two open polls per caller instead of one. If a leader was slow before it fell silent, a call waits up to 2.5 s longer, unless a successor claims the partition.
 
-**Open.** In the simulation, updates succeed at 1.4 s and fail at 1.8 s: an attempt needs two round trips, and has 3 s. By the code, the quorum check of a read or a new handoff has 1 s.
-Those timeouts also bound the failover from a silent node, and were not changed. The requests fail with `UNAVAILABLE`.
+## Fixed timeouts
 
-**Tests.** `DelayedNodeTest.everyGatewayAcknowledgesUpdatesIfAllLinksAreSlow` and `LeadersTest`. `DelayedNodeTest.updatesAreAcknowledgedIfTwoRoundTripsFitTheRequestTimeout` is expected to fail.
+**Symptom.** Updates still failed from a round trip of 1.2 s for new trucks, and 1.5 s for others. Reads of trucks, exports and explanations failed at 2 s.
+
+**Cause.** An attempt had 3 s, a request 5 s, a read 4 s and a Raft request 5 s. A new truck needs up to six round trips, and a read of a truck with an unknown owner as many.
+
+**Fix.** The polls measure the round trip to each replica (`RoundTrips`), and stay open for 5 s. Above 500 ms, a gateway's timeouts for that partition grow in proportion. A Raft request has three round trips.
+The estimate is the lower of two samples that do not overlap, and a failed poll deletes it. So a pause, a kill or a cut link extends nothing, and a successor's claim still ends a wait at once.
+
+Three real nodes behind a proxy, with 114 requests of seven kinds through all gateways, from 30 s after the delay began:
+
+| round trip | failed before | failed after | slowest update after |
+| --- | --- | --- | --- |
+| 1.2 s | 5 | 0 | 5.8 s |
+| 2 s | 51 | 0 | 8.9 s |
+| 3 s | not run | 0 | 13.8 s |
+
+Without the longer Raft timeout, the simulation answered 8 of 18 reads of a truck at 4.4 s, and with it 16.
+
+**Cost.** While one replica of a partition is slow or starved, a request that cannot succeed there fails later: after up to ten round trips instead of 5 s. A silent node has up to four open polls per caller.
+
+**Open.** In the simulation, single requests fail from 3.6 s, and at 5.2 s all that need a leader: the leader timeout grows to at most 4.8 s.
+By the code, a new peer connection needs its TCP handshake within 1 s, and TLS within 5 s. A proxy does not delay the former, and the kernel had no `netem`, so that was not tried.
+Also by the code, no handoff starts above 1 s, which affects no answer.
+
+**Tests.** `DelayedNodeTest`, `RoundTripsTest` and `LeadersTest`. `updatesAreAcknowledgedIfARoundTripExceedsFiveSeconds` and `readsAreAnsweredIfARoundTripExceedsFiveSeconds` are expected to fail.
+The former test for 1.8 s gave its client 6 s, for two round trips. A gateway that does not know the owner needs four, so its successor allows those and 500 ms.

@@ -20,6 +20,7 @@ import com.dellwyn.skyline.server.proto.partition.RenewExportRequest;
 import com.dellwyn.skyline.server.proto.partition.RenewExportResponse;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -78,15 +79,16 @@ final class FleetExport implements Fleet.Export {
         Collection<Integer> lagging = IntStream.range(0, partitionCount).boxed().toList();
         try {
             while (!lagging.isEmpty()) {
-                if (runtime.getMonotonicNs() - startNanos > CAPTURE_TIMEOUT.toNanos()) {
+                Duration timeout = scaleTimeout(CAPTURE_TIMEOUT, lagging);
+                if (runtime.getMonotonicNs() - startNanos > timeout.toNanos()) {
                     throw Tasks.createUnavailable("partitions %s did not reach a common cut within %d ms"
-                            .formatted(lagging, CAPTURE_TIMEOUT.toMillis()));
+                            .formatted(lagging, timeout.toMillis()));
                 }
                 Map<Integer, CompletableFuture<Leaders.Answer<Capture>>> calls = new TreeMap<>();
                 lagging.forEach(partition ->
                         calls.put(partition, Tasks.startBlocking(runtime, () -> capturePartition(partition))));
                 // Every call must end before a failure closes the export, or a late capture would stay on its node.
-                Tasks.collectResults(runtime, calls.values(), CALL_TIMEOUT);
+                Tasks.collectResults(runtime, calls.values(), scaleTimeout(CALL_TIMEOUT, lagging));
                 calls.forEach(
                         (partition, call) -> captures.put(partition, Tasks.awaitResult(runtime, call, Duration.ZERO)));
                 cut = new ExportCut(
@@ -111,6 +113,12 @@ final class FleetExport implements Fleet.Export {
                 CloseExportRequest.newBuilder().setExportId(exportId).build();
         usedNodeIds.forEach(nodeId ->
                 peers.<CloseExportResponse>startCall(nodeId, CALL_TIMEOUT, stub -> stub.closeExport(request), _ -> {}));
+    }
+
+    private Duration scaleTimeout(Duration baseTimeout, Collection<Integer> partitions) {
+        return partitions.stream()
+                .map(partition -> leaders.scaleTimeout(baseTimeout, partition))
+                .reduce(baseTimeout, Comparators::max);
     }
 
     private void renewLeasesUntilClosed() {

@@ -25,14 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class ClientHost {
     static final int NODE_ID = 0;
 
-    /** A gateway fails a request after 5 s. */
-    static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(6);
-
     final Simulation simulation;
     final SimulatedCluster cluster;
     final FleetGenerator generator;
     final History history;
     final Violations violations;
+
+    /** On fast links, a gateway fails a request after 5 s. */
+    Duration requestTimeout = Duration.ofSeconds(6);
 
     private final SimulatedProcess process;
     private final PeerChannels channels;
@@ -66,7 +66,7 @@ final class ClientHost {
         pendingRequestCount++;
         ClientCalls.asyncUnaryCall(
                 getChannel(gatewayId)
-                        .newCall(method, CallOptions.DEFAULT.withDeadline(process.createDeadline(REQUEST_TIMEOUT))),
+                        .newCall(method, CallOptions.DEFAULT.withDeadline(process.createDeadline(requestTimeout))),
                 request,
                 new StreamObserver<>() {
                     @Override

@@ -56,6 +56,10 @@ final class OperatedCluster {
                 .isEmpty();
     }
 
+    void setRequestTimeout(Duration timeout) {
+        clients.requestTimeout = timeout;
+    }
+
     void runFor(int seconds) {
         simulation.runFor(Duration.ofSeconds(seconds));
     }
@@ -193,7 +197,7 @@ final class OperatedCluster {
                 .count();
     }
 
-    private <Q, R> Optional<R> sendRequest(int gatewayId, MethodDescriptor<Q, R> method, Q request) {
+    <Q, R> Optional<R> sendRequest(int gatewayId, MethodDescriptor<Q, R> method, Q request) {
         List<Optional<R>> responses = new ArrayList<>();
         clients.sendRequest(gatewayId, method, request, (response, _) -> responses.add(response));
         waitUntil("the end of a call", () -> !responses.isEmpty());

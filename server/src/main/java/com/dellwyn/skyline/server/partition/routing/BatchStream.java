@@ -39,6 +39,7 @@ final class BatchStream implements StreamObserver<BatchReplies> {
             .build();
 
     private final int nodeId;
+    private final Leaders leaders;
     private final ScheduledExecutorService executor;
     private final Listener listener;
     private final ClientCallStreamObserver<UpdateBatches> call;
@@ -53,8 +54,9 @@ final class BatchStream implements StreamObserver<BatchReplies> {
     private boolean isClosed;
 
     /** {@code listener} runs on {@code executor}, whose thread must also make all other calls. */
-    BatchStream(int nodeId, Peers peers, ScheduledExecutorService executor, Listener listener) {
+    BatchStream(int nodeId, Peers peers, Leaders leaders, ScheduledExecutorService executor, Listener listener) {
         this.nodeId = nodeId;
+        this.leaders = leaders;
         this.executor = executor;
         this.listener = listener;
         call = (ClientCallStreamObserver<UpdateBatches>)
@@ -92,7 +94,12 @@ final class BatchStream implements StreamObserver<BatchReplies> {
 
     /** Closes the stream if its oldest attempt has timed out. */
     void checkTimeout(long nowNanos) {
-        if (!isIdle() && nowNanos - unansweredAttempts.values().getFirst().startNanos() > TIMEOUT.toNanos()) {
+        if (isIdle()) {
+            return;
+        }
+        Attempt oldest = unansweredAttempts.values().getFirst();
+        Duration timeout = leaders.scaleTimeout(TIMEOUT, oldest.batch().message.getPartition());
+        if (nowNanos - oldest.startNanos() > timeout.toNanos()) {
             closeStream();
             TaskGuard.scheduleTask(executor, LATE_RESULT_TIMEOUT.toNanos(), this::cancelCall);
         }

@@ -75,7 +75,8 @@ public final class FeedReader {
             Set<Integer> nodeIds = new LinkedHashSet<>(firstNodeIds);
             nodeIds.add(leaders.getLeader(partition));
             nodeIds.addAll(views.get().getReplicaNodeIds(partition));
-            Optional<Answer<FeedPage>> page = readFromReplicas(request, nodeIds, ATTEMPT_TIMEOUT, slowNodeIds);
+            Optional<Answer<FeedPage>> page =
+                    readFromReplicas(request, nodeIds, leaders.scaleTimeout(ATTEMPT_TIMEOUT, partition), slowNodeIds);
             if (page.isPresent()) {
                 return page.get();
             }

@@ -38,12 +38,12 @@ public final class Leaders {
     /** A poll that is unanswered for this time stays open, and the next follows {@link #MAX_POLL_DELAY} later. */
     private static final Duration SLOW_POLL = Duration.ofSeconds(1);
 
-    /** No claim arrives over a link with a longer round trip, so this is as long as {@link #UNREACHABLE_NANOS}. */
-    private static final Duration POLL_TIMEOUT = Duration.ofMillis(2_500);
+    /** No claim arrives over a link with a longer round trip. Nor does a leader outlast its longest timeout on one. */
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
-    private static final long UNREACHABLE_NANOS = POLL_TIMEOUT.toNanos();
+    private static final long UNREACHABLE_NANOS = Duration.ofMillis(2_500).toNanos();
 
     /** Reports further apart than this are not evidence of one outage. */
     private static final long REPORT_GAP_NANOS = Duration.ofMillis(1_500).toNanos();
@@ -82,13 +82,21 @@ public final class Leaders {
         return getLeadership(partition).nodeId;
     }
 
+    /** Returns {@code baseTimeout}, or more if the link to a replica of {@code partition} is slow. */
+    public Duration scaleTimeout(Duration baseTimeout, int partition) {
+        return peers.getRoundTrips().scaleTimeout(baseTimeout, views.get().getReplicaNodeIds(partition));
+    }
+
     /** Returns whether no replica has claimed to lead {@code partition} for much longer than an election takes. */
     synchronized boolean isUnreachable(int partition) {
         Leadership leadership = getLeadership(partition);
         long nowNanos = runtime.getMonotonicNs();
         return leadership.isSuspected
                 && nowNanos - leadership.lastReportNanos < REPORT_GAP_NANOS
-                && nowNanos - leadership.firstReportNanos > UNREACHABLE_NANOS;
+                && nowNanos - leadership.firstReportNanos
+                        > UNREACHABLE_NANOS
+                                + peers.getRoundTrips()
+                                        .getExcessNanos(views.get().getReplicaNodeIds(partition));
     }
 
     /** Reports that a call to {@code nodeId} failed, so that any claim replaces its leadership. */
@@ -129,7 +137,7 @@ public final class Leaders {
                     nodeId,
                     POLL_TIMEOUT,
                     stub -> stub.getLeaderships(LeadershipsRequest.getDefaultInstance()),
-                    response -> onPollEnded(nodeId, startNanos, response.orElse(Leaderships.getDefaultInstance())));
+                    response -> onPollEnded(nodeId, startNanos, response));
         }
     }
 
@@ -138,8 +146,9 @@ public final class Leaders {
         long startNanos = runtime.getMonotonicNs();
         while (true) {
             int nodeId = getLeader(partition);
-            Duration timeout =
-                    Comparators.max(ATTEMPT_TIMEOUT, CALL_TIMEOUT.minusNanos(runtime.getMonotonicNs() - startNanos));
+            Duration timeout = Comparators.max(
+                    ATTEMPT_TIMEOUT,
+                    scaleTimeout(CALL_TIMEOUT, partition).minusNanos(runtime.getMonotonicNs() - startNanos));
             Optional<T> response = attemptCall(partition, nodeId, timeout, call);
             if (response.isPresent()) {
                 return new Answer<>(nodeId, response.get());
@@ -147,7 +156,9 @@ public final class Leaders {
             if (getLeader(partition) == nodeId) {
                 Tasks.sleepFor(runtime, RETRY_DELAY);
             }
-            if (isUnreachable(partition) || runtime.getMonotonicNs() - startNanos > CALL_TIMEOUT.toNanos()) {
+            if (isUnreachable(partition)
+                    || runtime.getMonotonicNs() - startNanos
+                            > scaleTimeout(CALL_TIMEOUT, partition).toNanos()) {
                 throw describeOutage(partition).asRuntimeException();
             }
         }
@@ -204,14 +215,19 @@ public final class Leaders {
                         > ATTEMPT_TIMEOUT.minus(SLOW_CALL).toNanos() + leadership.claimRoundTripNanos;
     }
 
-    private synchronized void onPollEnded(int nodeId, long startNanos, Leaderships claims) {
+    private synchronized void onPollEnded(int nodeId, long startNanos, Optional<Leaderships> claims) {
         long nowNanos = runtime.getMonotonicNs();
         long delayNanos = Math.clamp(
                 ROUND_TRIPS_BETWEEN_POLLS * (nowNanos - startNanos), RETRY_DELAY.toNanos(), MAX_POLL_DELAY.toNanos());
         if (nowNanos - startNanos < SLOW_POLL.toNanos()) {
             nextPollNanosByNode.put(nodeId, nowNanos + delayNanos);
         }
-        claims.getTermsMap().forEach((partition, term) -> {
+        if (claims.isEmpty()) {
+            peers.getRoundTrips().recordFailure(nodeId);
+            return;
+        }
+        peers.getRoundTrips().recordResponse(nodeId, startNanos, nowNanos);
+        claims.get().getTermsMap().forEach((partition, term) -> {
             Leadership leadership = leaderships.computeIfAbsent(partition, _ -> new Leadership());
             if (term >= leadership.term) {
                 leadership.nodeId = nodeId;

@@ -49,6 +49,7 @@ final class Outbox {
     }
 
     void addTruck(PendingTruck truck) {
+        truck.partition = partition;
         if (queue.size() < MAX_QUEUED_TRUCK_COUNT) {
             queue.add(truck);
         } else {

@@ -44,7 +44,8 @@ final class OwnerSearch {
             if (missingIds.isEmpty() || slowNodeIds.isEmpty()) {
                 callback.accept(owners);
             } else {
-                askNodes(slowNodeIds, missingIds, SLOW_NODE_TIMEOUT, owners, _ -> callback.accept(owners));
+                Duration timeout = peers.getRoundTrips().scaleTimeout(SLOW_NODE_TIMEOUT, slowNodeIds);
+                askNodes(slowNodeIds, missingIds, timeout, owners, _ -> callback.accept(owners));
             }
         });
     }

@@ -16,10 +16,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Stubs for the partition service of each node. */
+/** Stubs for the partition service of each node, and the round trips to them. */
 public final class Peers {
     private final NodeRuntime runtime;
     private final PeerChannels channels;
+    private final RoundTrips roundTrips = new RoundTrips();
 
     public Peers(PeerChannels channels, NodeRuntime runtime) {
         this.runtime = runtime;
@@ -33,6 +34,10 @@ public final class Peers {
     public PartitionsBlockingStub createBlockingStub(int nodeId, Lane lane, Duration timeout) {
         return PartitionsGrpc.newBlockingStub(channels.getChannel(nodeId, lane))
                 .withDeadline(runtime.createDeadline(timeout));
+    }
+
+    RoundTrips getRoundTrips() {
+        return roundTrips;
     }
 
     /** See {@link Liveness#isUnreachable}. */

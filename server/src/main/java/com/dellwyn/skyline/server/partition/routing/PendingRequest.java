@@ -14,6 +14,7 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -24,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** The results of one client request so far. After construction, only the router's thread uses it. */
 final class PendingRequest {
+    static final Duration BASE_TIMEOUT = Duration.ofSeconds(5);
+
     static final Status NO_MEMORY = Status.RESOURCE_EXHAUSTED.withDescription(
             "this update or an earlier one of its truck adds a truck, fixes or a longer equipment name, or has a new"
                     + " writer_id, but a node has no memory for that; raise heap_mb of the node that status names, or add nodes");
@@ -48,6 +51,9 @@ final class PendingRequest {
     final List<PendingTruck> trucks = new ArrayList<>();
     final long startNanos;
     final long startWallTimeMs;
+
+    /** The router extends it on slow links. */
+    Duration timeout = BASE_TIMEOUT;
 
     private final NodeRuntime runtime;
     private final String[] truckIds;
@@ -88,6 +94,11 @@ final class PendingRequest {
 
     void failRemaining(Status status) {
         trucks.forEach(truck -> truck.failRemaining(status));
+    }
+
+    void failAfterTimeout() {
+        failRemaining(Status.UNAVAILABLE.withDescription(
+                "the update was not acknowledged within " + timeout.toMillis() + " ms, and its outcome is unknown"));
     }
 
     void setOutcome(int index, int partition, BatchResult batch, int outcomeIndex) {

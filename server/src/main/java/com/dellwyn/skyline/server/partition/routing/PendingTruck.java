@@ -23,6 +23,9 @@ final class PendingTruck {
     final ByteString id;
     final long hash;
 
+    /** The partition to which the truck was last routed. */
+    int partition;
+
     /** Whether the next operation is a lookup in the directory. */
     boolean isLookup;
 

@@ -19,6 +19,7 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.runtime.TickSchedule;
 import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
+import com.google.common.collect.Comparators;
 import io.grpc.Status;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -43,7 +44,6 @@ public final class UpdateRouter implements AutoCloseable {
 
     public static final int MAX_REQUEST_UPDATE_COUNT = 10_000;
     private static final Tick TIMER_TICK = Tick.ofMillis(25, 0);
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
     /** The monotonic clock stops in a suspension. This is far below the hour for which a partition recognizes a resent batch. */
     private static final Duration WALL_CLOCK_TIMEOUT = Duration.ofMinutes(10);
@@ -51,8 +51,6 @@ public final class UpdateRouter implements AutoCloseable {
     private static final long HANDOFF_RETRY_NANOS = Duration.ofMillis(2).toNanos();
     private static final long REDIRECT_DELAY_NANOS = Duration.ofMillis(1).toNanos();
     private static final int MAX_HANDOFF_RETRY_STEPS = 50;
-    private static final Status TIMED_OUT = Status.UNAVAILABLE.withDescription(
-            "the update was not acknowledged within " + REQUEST_TIMEOUT.toMillis() + " ms, and its outcome is unknown");
     private static final Status CLOSED = Status.UNAVAILABLE.withDescription("the gateway is shutting down");
     private static final Status CLOCK_STEPPED = Status.UNAVAILABLE.withDescription(
             "observed_at_ms cannot be checked until this node has compared its clock with the others");
@@ -182,14 +180,29 @@ public final class UpdateRouter implements AutoCloseable {
         scheduleTimer();
         long nowNanos = runtime.getMonotonicNs();
         requests.removeIf(request -> {
-            if (nowNanos - request.startNanos > REQUEST_TIMEOUT.toNanos()) {
-                request.failRemaining(TIMED_OUT);
-            }
+            checkTimeout(request, nowNanos);
             return request.isFinished();
         });
         streams.values().forEach(stream -> stream.checkTimeout(nowNanos));
         if (!outboxes.values().stream().allMatch(Outbox::isEmpty)) {
             pacer.requestFlush();
+        }
+    }
+
+    /** Before a request fails, its timeout is scaled to the links of the partitions that it still waits for. */
+    private void checkTimeout(PendingRequest request, long nowNanos) {
+        long elapsedNanos = nowNanos - request.startNanos;
+        if (elapsedNanos <= request.timeout.toNanos()) {
+            return;
+        }
+        request.timeout = request.trucks.stream()
+                .filter(truck -> !truck.isFinished())
+                .map(truck -> truck.partition)
+                .distinct()
+                .map(partition -> leaders.scaleTimeout(PendingRequest.BASE_TIMEOUT, partition))
+                .reduce(request.timeout, Comparators::max);
+        if (elapsedNanos > request.timeout.toNanos()) {
+            request.failAfterTimeout();
         }
     }
 
@@ -221,7 +234,7 @@ public final class UpdateRouter implements AutoCloseable {
     private void failSuspendedRequests() {
         long minStartMs = runtime.getWallTime().minus(WALL_CLOCK_TIMEOUT).toEpochMilli();
         while (!requests.isEmpty() && requests.getFirst().startWallTimeMs < minStartMs) {
-            requests.removeFirst().failRemaining(TIMED_OUT);
+            requests.removeFirst().failAfterTimeout();
         }
     }
 
@@ -398,7 +411,7 @@ public final class UpdateRouter implements AutoCloseable {
         return streams.compute(
                 nodeId,
                 (_, stream) -> stream == null || stream.isClosed()
-                        ? new BatchStream(nodeId, peers, executor, this::onReply)
+                        ? new BatchStream(nodeId, peers, leaders, executor, this::onReply)
                         : stream);
     }
 

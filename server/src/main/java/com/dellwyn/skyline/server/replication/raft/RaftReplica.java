@@ -45,7 +45,17 @@ public final class RaftReplica<R> implements Replica<R> {
     private static final long MAX_PROPOSED_BYTES = 128 << 20;
     private static final long REQUEST_TIMEOUT_MS = 5_000;
 
-    private record PendingRequest(long deadlineMs, CompletableFuture<?> result) {}
+    /** Callers wait for 10 s. */
+    private static final long MAX_REQUEST_TIMEOUT_MS = 9_800;
+
+    /** A request can wait for a round of messages that has started, and then needs its own. The third is a margin. */
+    private static final int ROUND_TRIPS_PER_TIMEOUT = 3;
+
+    private record PendingRequest(long startMs, long timeoutMs, CompletableFuture<?> result) {
+        boolean hasEnded(long nowMs) {
+            return result.isDone() || nowMs - startMs >= timeoutMs;
+        }
+    }
 
     private final int groupId;
     private final List<Integer> initialNodeIds;
@@ -263,9 +273,9 @@ public final class RaftReplica<R> implements Replica<R> {
             }
         }
         while (!pendingRequests.isEmpty()
-                && (pendingRequests.element().result().isDone()
-                        || pendingRequests.element().deadlineMs() <= host.loop().getTimeMs())) {
-            failRequest(pendingRequests.remove(), "gave no result within " + REQUEST_TIMEOUT_MS + " ms");
+                && pendingRequests.element().hasEnded(host.loop().getTimeMs())) {
+            PendingRequest request = pendingRequests.remove();
+            failRequest(request, "gave no result within " + request.timeoutMs() + " ms");
         }
     }
 
@@ -376,9 +386,21 @@ public final class RaftReplica<R> implements Replica<R> {
             result.completeExceptionally(Failures.createNotLeader("node " + host.nodeId() + " does not lead group "
                     + groupId + (refusal == null ? "" : ": " + refusal)));
         } else {
-            pendingRequests.add(new PendingRequest(host.loop().getTimeMs() + REQUEST_TIMEOUT_MS, result));
+            pendingRequests.add(new PendingRequest(host.loop().getTimeMs(), computeRequestTimeoutMs(current), result));
             current.runStep(() -> action.accept(current));
         }
+    }
+
+    private long computeRequestTimeoutMs(RaftGroup leader) {
+        long timeoutMs = REQUEST_TIMEOUT_MS;
+        for (RaftEndpoint voter : leader.getState().remoteVotingMembers()) {
+            long roundTripMs = host.timeouts()
+                    .getRoundTripMs(NodeEndpoint.getNodeId(voter), host.loop().getTimeMs());
+            if (roundTripMs != Long.MAX_VALUE) {
+                timeoutMs = Math.max(timeoutMs, ROUND_TRIPS_PER_TIMEOUT * roundTripMs);
+            }
+        }
+        return Math.min(timeoutMs, MAX_REQUEST_TIMEOUT_MS);
     }
 
     private @Nullable String findWriteRefusal(RaftGroup leader) {

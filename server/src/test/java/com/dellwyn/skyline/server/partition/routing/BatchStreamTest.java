@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.server.partition.TestUpdates;
 import com.dellwyn.skyline.server.proto.partition.BatchReplies;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.Operation;
@@ -23,9 +24,11 @@ class BatchStreamTest {
 
     private final ScheduledExecutorService executor = SystemRuntime.INSTANCE.createScheduler("test-router");
     private final List<Status.Code> replyCodes = new ArrayList<>();
+    private final Peers peers = new Peers((_, _) -> new RecordingChannel(), SystemRuntime.INSTANCE);
     private final BatchStream stream = new BatchStream(
             1,
-            new Peers((_, _) -> new RecordingChannel(), SystemRuntime.INSTANCE),
+            peers,
+            new Leaders(peers, () -> TestUpdates.createView(List.of(List.of(1)), 0)),
             executor,
             (_, _, reply) ->
                     replyCodes.add(Status.fromCodeValue(reply.getErrorCode()).getCode()));
