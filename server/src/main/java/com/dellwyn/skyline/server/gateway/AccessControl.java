@@ -65,11 +65,14 @@ final class AccessControl implements ServerInterceptor {
         if (origin != null
                 && !isCrossOrigin
                 && !origin.replaceFirst("^https?://", "").equalsIgnoreCase(authority)) {
-            return createRefusal("Origin is \"%s\", but must match the Host \"%s\" or be in allowed_origins"
-                    .formatted(origin, authority));
+            return createRefusal(
+                    request,
+                    "Origin is \"%s\", but must match the Host \"%s\" or be in allowed_origins"
+                            .formatted(origin, authority));
         }
         if (isHostChecked && !isLocalAuthority(authority)) {
             return createRefusal(
+                    request,
                     "Host is \"%s\", but must be localhost or an IP address on a loopback gateway without tokens"
                             .formatted(authority));
         }
@@ -148,8 +151,7 @@ final class AccessControl implements ServerInterceptor {
                 .findFirst();
     }
 
-    private static HttpResponse createRefusal(String message) {
-        return Errors.createResponse(Status.PERMISSION_DENIED.withDescription(message))
-                .toHttpResponse();
+    private static HttpResponse createRefusal(HttpRequest request, String message) {
+        return Errors.createRefusal(request, Status.PERMISSION_DENIED.withDescription(message));
     }
 }

@@ -2,6 +2,8 @@ package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.server.gateway.json.JsonWriter;
 import com.dellwyn.skyline.server.model.Statuses;
+import com.google.common.escape.Escaper;
+import com.google.common.net.PercentEscaper;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.ContentTooLargeException;
 import com.linecorp.armeria.common.HttpData;
@@ -34,9 +36,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Converts failures to gRPC statuses, and gives every failed HTTP request a JSON body. */
+/** Converts failures to gRPC statuses, and gives every failed HTTP request that is no gRPC call a JSON body. */
 final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
     private static final Logger LOGGER = LoggerFactory.getLogger(Errors.class);
+    private static final Escaper GRPC_MESSAGE_ESCAPER = new PercentEscaper(" !\"#$&'()*+,-./:;<=>?@[\\]^_`{|}~", false);
 
     private final int maxRequestBytes;
 
@@ -62,18 +65,11 @@ final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
         return createResponse(convertToHttpStatus(status.getCode()), status);
     }
 
-    /** Returns {@code status}, whose description must be plain ASCII, in the protocol of {@code request}. */
+    /** Returns {@code status} in the protocol of {@code request}. */
     static HttpResponse createRefusal(HttpRequest request, Status status) {
-        MediaType type = request.contentType();
-        if (type == null || !type.subtype().startsWith("grpc")) {
-            return createResponse(status).toHttpResponse();
-        }
-        return HttpResponse.of(ResponseHeaders.builder(HttpStatus.OK)
-                .contentType(type)
-                .addInt("grpc-status", status.getCode().value())
-                .add("grpc-message", Objects.requireNonNullElse(status.getDescription(), ""))
-                .endOfStream(true)
-                .build());
+        return isGrpcCall(request.headers())
+                ? HttpResponse.of(createGrpcHeaders(request.headers(), status))
+                : createResponse(status).toHttpResponse();
     }
 
     /** Armeria would report an oversized gRPC request as UNKNOWN, and an expired grpc-timeout as CANCELLED. */
@@ -92,8 +88,9 @@ final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
         return switch (failure) {
             // Armeria's default handler passes these on to renderStatus.
             case HttpStatusException _, HttpResponseException _, ContentTooLargeException _ -> null;
-            case RequestTimeoutException _ -> createRefusal(context.request(), convertToStatus(failure));
-            default -> createResponse(convertToStatus(failure)).toHttpResponse();
+            // The client has left, and a response would reach it after its own RST_STREAM.
+            case ClosedStreamException _, CancelledSubscriptionException _ -> HttpResponse.ofFailure(failure);
+            default -> createRefusal(context.request(), convertToStatus(failure));
         };
     }
 
@@ -109,17 +106,39 @@ final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
             return null;
         }
         String route = headers == null ? "the request" : headers.method() + " " + headers.path();
-        return switch (httpStatus.code()) {
-            case 404 -> createResponse(Status.NOT_FOUND.withDescription(route + " matches no route"));
-            case 405 ->
-                createResponse(httpStatus, Status.UNIMPLEMENTED.withDescription(route + " has an unsupported method"));
-            case 413 -> createResponse(describeOversizedRequest(Status.INVALID_ARGUMENT));
+        boolean isGrpcCall = headers != null && isGrpcCall(headers);
+        Status status = switch (httpStatus.code()) {
+            case 404 ->
+                (isGrpcCall ? Status.UNIMPLEMENTED : Status.NOT_FOUND).withDescription(route + " matches no route");
+            case 405 -> Status.UNIMPLEMENTED.withDescription(route + " has an unsupported method");
+            case 413 -> describeOversizedRequest(isGrpcCall ? Status.RESOURCE_EXHAUSTED : Status.INVALID_ARGUMENT);
             default ->
-                createResponse(
-                        httpStatus,
-                        (httpStatus.isClientError() ? Status.INVALID_ARGUMENT : Status.UNAVAILABLE)
-                                .withDescription(Objects.requireNonNullElse(description, httpStatus.reasonPhrase())));
+                (httpStatus.isClientError() ? Status.INVALID_ARGUMENT : Status.UNAVAILABLE)
+                        .withDescription(Objects.requireNonNullElse(description, httpStatus.reasonPhrase()));
         };
+        if (headers != null && isGrpcCall) {
+            return AggregatedHttpResponse.of(createGrpcHeaders(headers, status));
+        }
+        return httpStatus.code() == 413 ? createResponse(status) : createResponse(httpStatus, status);
+    }
+
+    /** The routes of the HTTP API ignore the Content-Type. */
+    private static boolean isGrpcCall(RequestHeaders headers) {
+        MediaType type = headers.contentType();
+        return type != null
+                && type.subtype().startsWith("grpc")
+                && !headers.path().startsWith("/v1/");
+    }
+
+    private static ResponseHeaders createGrpcHeaders(RequestHeaders request, Status status) {
+        return ResponseHeaders.builder(HttpStatus.OK)
+                .contentType(Objects.requireNonNull(request.contentType()))
+                .addInt("grpc-status", status.getCode().value())
+                .add(
+                        "grpc-message",
+                        GRPC_MESSAGE_ESCAPER.escape(Objects.requireNonNullElse(status.getDescription(), "")))
+                .endOfStream(true)
+                .build();
     }
 
     private Status describeOversizedRequest(Status status) {

@@ -12,6 +12,8 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A client that sends single HTTP/1 bytes or HTTP/2 frames, and reads only when it is told to. */
@@ -33,6 +35,12 @@ final class RawConnection implements AutoCloseable {
     record Frame(int type, ByteBuffer payload) {}
 
     final Socket socket = new Socket();
+
+    /** The types of all frames that {@link #readUntilFrame} has read. */
+    final Set<Integer> receivedTypes = new HashSet<>();
+
+    private final ByteArrayOutputStream unsentFrames = new ByteArrayOutputStream();
+    private boolean isCoalescing;
     private int nextStreamId = 1;
 
     RawConnection(GatewayFixture fixture) throws IOException {
@@ -124,6 +132,11 @@ final class RawConnection implements AutoCloseable {
         sendFrame(RST_STREAM, 0, streamId, ByteBuffer.allocate(4).putInt(CANCEL).array());
     }
 
+    /** From now on, frames are sent in one write with the next ping. */
+    void startCoalescing() {
+        isCoalescing = true;
+    }
+
     /** Returns once the gateway has handled all earlier frames. */
     void exchangePing() throws IOException {
         sendFrame(PING, 0, 0, new byte[8]);
@@ -147,6 +160,7 @@ final class RawConnection implements AutoCloseable {
             int lengthAndType = input.readInt();
             input.skipNBytes(5);
             Frame frame = new Frame(lengthAndType & 0xFF, ByteBuffer.wrap(input.readNBytes(lengthAndType >>> 8)));
+            receivedTypes.add(frame.type());
             if (frame.type() == expectedType) {
                 return frame;
             }
@@ -164,12 +178,15 @@ final class RawConnection implements AutoCloseable {
     }
 
     void sendFrame(int type, int flags, int streamId, byte[] payload) throws IOException {
-        socket.getOutputStream()
-                .write(ByteBuffer.allocate(9 + payload.length)
-                        .putInt(payload.length << 8 | type)
-                        .put((byte) flags)
-                        .putInt(streamId)
-                        .put(payload)
-                        .array());
+        unsentFrames.write(ByteBuffer.allocate(9 + payload.length)
+                .putInt(payload.length << 8 | type)
+                .put((byte) flags)
+                .putInt(streamId)
+                .put(payload)
+                .array());
+        if (!isCoalescing || type == PING) {
+            unsentFrames.writeTo(socket.getOutputStream());
+            unsentFrames.reset();
+        }
     }
 }
