@@ -62,7 +62,7 @@ A model that wrote none of these changes compared each test with its predecessor
 | `OldBackupTest.lineWithoutFieldTimesUndoesNoUpdate`, an expected failure before | Narrower in its input, and stricter in its checks. The line now has `must_be_newest`, so the old case, a bare line sent to the API, still undoes the update and has no test. Such a line equals a valid update. `BackupIT.oldExportUndoesAnUpdateOnlyIfItIsStatedToBeNone` shows that `import` sets the field. The test now also compares the row, and fails without the refusal. |
 | `OldBackupTest.expiredRemovalHoldsInAClusterThatWasRestoredSince`, an expected failure before | Stricter. It keeps its assertion, uses the real capture, and repeats over three restores. It fails if the capture omits the removals. |
 | `NumberedUpdateTest.attemptThatOutlastsATombstoneCreatesNoTruckInAnotherPartition` | Yes, for the property in its name. The old one asserted a limit on the clock that was removed on purpose. The new one expires a real tombstone, and both cases fail if the grant's watermark is ignored. It has no handoff between the first owner and the directory. |
-| `UpdateWriterTest.numbersRiseWhenTheClocksStepBackAndGivenTimesStay` | Yes for the two checks of the stamper's test: the order rises, and a given time stays. Its step of the system clock is inert, because only standing queries read that option. A writer that read the system clock directly would pass; today none does. The step of the cluster's clock is effective. |
+| `UpdateWriterTest.numbersRiseWhenTheClocksStepBackAndGivenTimesStay` | Yes for the two checks of the stamper's test: the order rises, and a given time stays. Its step of the system clock is inert, because only standing queries read that option. A writer that read the system clock directly would pass; today none does. The step of the cluster's clock is effective. The inert step was removed later, and the test renamed to `numbersRiseWhenTheClusterClockStepsBackAndGivenTimesStay`. |
 
 ### All changes up to 0.5.0
 

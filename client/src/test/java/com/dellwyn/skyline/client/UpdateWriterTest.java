@@ -282,11 +282,9 @@ final class UpdateWriterTest {
 
     /** The system clock steps back by an hour whenever it is read, and the cluster's by a day after the second update. */
     @Test
-    void numbersRiseWhenTheClocksStepBackAndGivenTimesStay() {
+    void numbersRiseWhenTheClusterClockStepsBackAndGivenTimesStay() {
         long dayMs = Duration.ofDays(1).toMillis();
-        var systemTimeMs = new AtomicLong(100 * dayMs);
         var clusterTimeMs = new AtomicLong(5 * dayMs);
-        options.systemClockMs = () -> systemTimeMs.addAndGet(-dayMs / 24);
         List<Update> accepted = new CopyOnWriteArrayList<>();
         gateway.updateHandler = request -> {
             Update update = request.getUpdates(0);
