@@ -16,6 +16,6 @@
 
 **Cost.** By the layout, 8 bytes per writer and up to 1 MB of finished numbers per partition. An adoption's source and each release scan the partition's writers. On a full node, a new client's update without a time can get `RESOURCE_EXHAUSTED`. In the tester's case the slowest update now takes 0.10 s with 1,024 MB and 0.16 s with 384 MB, in one run each.
 
-**Bulk writers.** A Bloom filter cannot drop a truck, and this one matches most trucks once it holds about 30. So nearly every handoff copied the writers with over 64 trucks in a partition, and each target kept them for their hour. With the [watermark](n04-updates-without-a-time.md), eviction is safe. A partition now keeps 256 bulk writers, and up to 2,000 of the last minute: under 600 KB. Evicting every bulk writer after a minute was rejected, because it would turn all retries after a longer outage into `UNKNOWN`, also in a cluster with one importer. Writers without `first_sent_at_ms` are kept as before, since evicting them would repeat updates.
+**Bulk writers.** A Bloom filter cannot drop a truck, and this one matches most trucks once it holds about 30. So nearly every handoff copied the writers with over 64 trucks in a partition, and each target kept them for their hour. With the [watermark](n04-updates-without-a-time.md), eviction is safe. A partition now keeps 256 bulk writers, and up to 2,000 of the last minute: under 600 KB. Evicting every bulk writer after a minute was rejected, because it would turn all retries after a longer outage into `UNKNOWN`, also in a cluster with one importer. Writers without `first_sent_at_ms` are kept as before, since evicting them would repeat updates. That stays open: `thousandsOfBulkWritersWithoutASendTimeTakeBoundedMemory` is expected to fail, because a partition that a truck has only passed keeps them all.
 
 **Tests.** `NumberedUpdateTest` (`thousandsOfBulkWritersTakeBoundedMemoryAndRepeatNoUpdate` replaces the expected failure `formerOwnerFreesAWriterOfManyTrucks`, which demanded the rejected design), `WritersTest`.

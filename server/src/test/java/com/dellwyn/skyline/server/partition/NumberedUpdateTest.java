@@ -257,12 +257,7 @@ class NumberedUpdateTest {
         int writerCount = 3_000;
         for (int writerId = 1; writerId <= writerCount; writerId++) {
             sendTimeMs = OptionalLong.of(writerId);
-            UpdateBatch.Builder batch =
-                    UpdateBatch.newBuilder().setSessionId(1).setNumber(writerId).setFirstPendingNumber(writerId);
-            for (int number = 0; number < 66; number++) {
-                batch.addOperations(createOperation("T" + number, writerId, number, number));
-            }
-            source.executeBatch(batch);
+            applyBulkUpdates(writerId);
         }
         source.advanceAge(Duration.ofSeconds(2));
         source.advanceAge(Duration.ofSeconds(2));
@@ -278,6 +273,32 @@ class NumberedUpdateTest {
             assertThat(applyUpdate(fleet.partitions.get(2), "T0", writerId, 0, 0))
                     .isNotEqualTo(Outcome.APPLIED);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "bulk writers without first_sent_at_ms stay for their hour in each partition that a truck passes",
+            withExceptions = AssertionError.class)
+    void thousandsOfBulkWritersWithoutASendTimeTakeBoundedMemory() {
+        for (int writerId = 1; writerId <= 3_000; writerId++) {
+            applyBulkUpdates(writerId);
+        }
+        source.advanceAge(Duration.ofMinutes(2));
+
+        moveTruck("T0", source, 1);
+        moveTruck("T0", target, 2);
+
+        assertThat(getWriterByteCount(target)).isLessThan(256 * 300);
+    }
+
+    /** Updates more trucks than a writer keeps exact numbers for. */
+    private void applyBulkUpdates(int writerId) {
+        UpdateBatch.Builder batch =
+                UpdateBatch.newBuilder().setSessionId(1).setNumber(writerId).setFirstPendingNumber(writerId);
+        for (int number = 0; number < 66; number++) {
+            batch.addOperations(createOperation("T" + number, writerId, number, number));
+        }
+        source.executeBatch(batch);
     }
 
     @Test
