@@ -25,7 +25,25 @@ A model listed this limit, and another reproduced it. A backup is taken while th
 
 **No fix is possible from the line.** A tracker that is 2 minutes ahead gives the identical line, and there the same updates must lose, as they do in the original cluster. `WrongClockTest.backupOfATrackerThatWasTwoMinutesAheadHasTheEffectOfItsUpdate` asserts both facts, and `backupFromAClockThatWasTwoMinutesAheadUndoesNoUpdateInARestoredCluster` is expected to fail.
 
-Future backups could carry each row's newest client time, which was not tried. The exporter does not know that its clock is wrong, so every line with an assigned time would need the key, and version 0.4.0 refuses such lines. It would also help only until the clock reaches the wrong time, which is at most 5 minutes after it was assigned.
+### Tried and failed: a key for the assigned times
+
+A line got `assigned_after`, its row's newest client time. An import restored that time in the row, and lowered the assigned times above it if they were over 2 s ahead. Every variant fixed many histories, and every variant lost updates that today's rules keep.
+
+Each cell has the failures in 500 random histories, against a partition with a correct clock, and in brackets those that pass today. The target was empty, had imported an older backup, or was a copy of the disks. It took up to two updates before the import, and two after.
+
+| the assigned times go | source 2 min ahead: empty | older backup | disks | source right, target 1 min behind: older backup | disks |
+| --- | --- | --- | --- | --- | --- |
+| nowhere, as today | 199 | 199 | 199 | 55 | 53 |
+| below all times of the row | 0 | 112 (87) | 112 (87) | 74 (53) | 74 (49) |
+| the same, only if the row has a client's time that the line lacks | 46 | 76 (20) | 76 (20) | 53 (5) | 53 |
+| below the row's times of the last 5 minutes that were not imported | 0 | 0 | 45 (33) | 31 (14) | 31 (10) |
+| the same, and the row does not restore the key | 36 | 0 | 45 (33) | 46 (20) | 31 (10) |
+| below a client's time that the line lacks | 62 | 62 | 62 | 53 (5) | 53 |
+| the same, and the row does not restore the key | 111 | 111 (49) | 111 | 78 (39) | 53 |
+
+The key says who assigned a time, but not which of two clocks is wrong, nor whether a row's value precedes the backup or follows it. So none was landed, and nothing was paid. The key would also be in nearly every line, which earlier versions refuse.
+
+No variant helps once the clock has passed the wrong time: 116 histories failed in all of them and today. The line then equals that of a correct clock which assigned the time later, and that one must win. This holds for a lead of any size.
 
 ## Tests
 
