@@ -36,10 +36,20 @@ The author of the fix, a model, listed this limit. An export had no ids for the 
 
 **Limits.** No fix is possible for tombstones that earlier versions deleted: 0.3.0 kept nothing, and 0.4.0 only a hash.
 
-**Still open.** An export lacks the evicted removals, beyond 24,000 per partition, so an even older backup restores those trucks in a restored cluster. `OldBackupTest.evictedRemovalHoldsInAClusterThatWasRestoredSince` is expected to fail. The ids are gone, so only their bound could be exported. That was considered twice and not built:
+## Removals beyond 24,000 per partition were in no backup
 
-- The bound refuses every exported line up to it whose truck has no row, also that of a truck that was merely idle. After an import that skipped lines, a second run could never restore those trucks, nor could another cluster's backup be merged in. That trades a returning truck for a lost one.
-- To exempt its own lines, each would need the bound as a new key, which version 0.4.0 refuses.
-- The bound belongs to no truck, and the restored cluster may have other directories. It needs a new call that reaches all partitions, and a line that is no update.
+The author of the export, a model, listed this limit. An even older backup restored those trucks in a restored cluster, and the original refused the lines of lost trucks up to its bound.
 
-**Tests.** `OldBackupTest`, `FleetClientTest.exportListsEachExpiredRemovalOnce`, and `FleetSimulationTest`, which requires each removed truck once in every export. The model of `FleetSimulationTest` now remembers an expired removal, where it forgot it before.
+**Cause.** Eviction. To tell n removed ids from lost ones takes memory that grows with n, so no bounded table is right.
+
+**Fix.** Format 6 evicts nothing. Once the table is full, an expired tombstone becomes an overflow row with only the id, the removal's time and the fence. Rows already have chunked snapshots, captures without a copy, memory admission and an export. A mark in the row keeps the scan from proposing it again. A bound from an earlier eviction stays in force in its cluster.
+
+| considered, not built | why not |
+| --- | --- |
+| Export the bound | It refuses every older line without a row, also that of an idle truck after an import that skipped lines. That trades a returning truck for a lost one. |
+| A table without a limit | It is sorted and copied on the group's thread for each snapshot, in one chunk. |
+| Evict when memory is short | The same wrong answer, at a moment that no operator chooses. |
+
+**Cost.** Each removal beyond the table keeps about 130 bytes on every replica for good, by the layout, and counts against the limit of new trucks. With 40 partitions that starts at 960,000 removed ids. A cluster that uses new ids without end needs more memory in time, or a restore without those lines. Removals that earlier versions evicted are gone.
+
+**Tests.** `OldBackupTest` (`removalsBeyondTheTableHoldAndLoseNoTruckInAClusterThatWasRestoredSince` replaces the expected failure; the test of the bound now evicts under format 5), `FleetClientTest.exportListsEachExpiredRemovalOnce`, and `FleetSimulationTest`, which requires each removed truck once in every export. The model of `FleetSimulationTest` now remembers an expired removal, where it forgot it before.

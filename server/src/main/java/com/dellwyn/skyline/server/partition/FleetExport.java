@@ -59,7 +59,7 @@ final class FleetExport implements Fleet.Export {
     private ExportCut cut = new ExportCut(List.of());
     private int nextPartition;
 
-    /** Expired removals come last. Otherwise an import could evict some, and then refuse the trucks that are older. */
+    /** Expired removals come last, so that a cluster with too little memory for them still restores the trucks. */
     private boolean isReadingRemovals;
 
     private volatile boolean isClosed;

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.handoff.LeaderTasks;
 import com.dellwyn.skyline.server.partition.handoff.RowCollector;
 import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
+import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
@@ -19,6 +20,7 @@ import com.dellwyn.skyline.server.simulation.Simulation;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +84,38 @@ class OldBackupTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value =
+                    "a deleted incomplete truck leaves no times, so a backup restores a value that an update had replaced",
+            withExceptions = AssertionError.class)
+    void replacedValueOfADeletedIncompleteTruckCompletesNoTruck() {
+        applyUpdate(FieldUpdate.newBuilder().setPrice(2_000).build());
+        Update backup = exportRow();
+        applyUpdate(FieldUpdate.newBuilder().setPrice(3_000).build());
+        expireTombstones();
+
+        importRow(backup);
+        partition.nowMs = 1_000;
+        applyUpdate(PARTIAL_UPDATES.getFirst());
+
+        assertThat(exportRow().getPricePerMile()).isNotEqualTo(2);
+    }
+
+    /** An empty cluster took the truck's positions, and deleted them before the restore. */
+    @Test
+    void lostTruckIsRestoredAlthoughItsNewerPartialValuesWereDeleted() {
+        applyUpdate(FieldUpdate.newBuilder()
+                .setFixes(TRUCK.getFixes())
+                .setTimeMs(900)
+                .build());
+        expireTombstones();
+
+        importRow(createExportedTruck("T", 5));
+
+        assertThat(partition.state.getTrucks().getTruckCount()).isOne();
+    }
+
+    @Test
     void lostTruckIsRestoredAlthoughAnotherWasRemovedLater() {
         applyUpdate(REMOVAL.toBuilder().setTimeMs(900).build());
         expireTombstones();
@@ -90,9 +124,12 @@ class OldBackupTest {
     }
 
     @Test
-    void backupFromBeforeAnEvictedRemovalIsRefused() {
+    void backupFromBeforeARemovalThatFormatFiveEvictedIsRefused() {
         int truckCount = 25_500;
+        partition.formatVersion = 5;
         expireRemovals(truckCount);
+        assertThat(partition.state.getTrucks().getRowCount()).isZero();
+        partition.formatVersion = Formats.VERSION;
 
         assertThat(partition.state.captureExpiredRemovals())
                 .extracting(Rows::getRemovalTimeMs)
@@ -107,23 +144,59 @@ class OldBackupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an export lacks the evicted removals", withExceptions = AssertionError.class)
-    void evictedRemovalHoldsInAClusterThatWasRestoredSince() {
-        expireRemovals(25_500);
-        UpdateBatch.Builder newBackup = UpdateBatch.newBuilder().setSessionId(1);
-        for (byte[] row : partition.state.captureExpiredRemovals()) {
-            Update line = RowMessages.toUpdate(row);
-            newBackup.addOperations(Operation.newBuilder()
+    void removalsBeyondTheTableHoldAndLoseNoTruckInAClusterThatWasRestoredSince() {
+        int truckCount = 25_500;
+        expireRemovals(truckCount);
+        List<Update> backup = exportFleet();
+        assertThat(backup)
+                .hasSize(truckCount)
+                .allMatch(line -> line.getFieldTimesMs().hasExpiredRemoval());
+
+        for (int round = 0; round < 2; round++) {
+            for (String truckId : List.of("T0", "T23999", "T24000", "T25499")) {
+                assertThat(importRow(createExportedTruck(truckId, 5))).isEqualTo(Outcome.SUPERSEDED);
+            }
+            assertThat(importRow(createExportedTruck("lost", 5))).isEqualTo(Outcome.APPLIED);
+            assertThat(partition.state.getTrucks().getTruckCount()).isOne();
+
+            partition = new SimulatedPartition(0);
+            UpdateBatch.Builder lines = UpdateBatch.newBuilder().setSessionId(1);
+            backup.forEach(line -> lines.addOperations(Operation.newBuilder()
                     .setTruckId(line.getTruckIdBytes())
                     .setGrant(Grant.newBuilder().setEpoch(1))
-                    .addUpdates(UpdateValidator.validateUpdate(line, 0)));
+                    .addUpdates(UpdateValidator.validateUpdate(line, 0))));
+            partition.executeBatch(lines);
+            scanAfter(Duration.ofMillis(1));
+            assertThat(Set.copyOf(exportFleet()).equals(Set.copyOf(backup))).isTrue();
         }
-        partition = new SimulatedPartition(0);
-        partition.executeBatch(newBackup);
+    }
 
-        importRow(createExportedTruck("T0", 5));
+    @Test
+    void removalBeyondTheTableIsProposedOnceAndTakesUpdatesLikeAnyOther() {
+        expireRemovals(24_001);
+        partition.advanceAge(Duration.ofHours(50));
+        long sequence = partition.state.getSequence();
+        new RowCollector(partition, new SimulatedFleet(1)).expireTombstones(1);
+        assertThat(partition.state.getSequence()).isEqualTo(sequence);
+        List<String> truckIds = List.of("T0", "T24000");
 
+        // A price expires as in an incomplete truck, so the second round starts from the removal again.
+        partition.nowMs = 100_000;
+        truckIds.forEach(truckId -> applyUpdate(truckId, PARTIAL_UPDATES.getLast()));
+        scanAfter(Duration.ofHours(50));
+        partition.nowMs = 200_000;
+        truckIds.forEach(truckId -> applyUpdate(truckId, PARTIAL_UPDATES.getFirst()));
         assertThat(partition.state.getTrucks().getTruckCount()).isZero();
+        truckIds.forEach(truckId -> applyUpdate(truckId, PARTIAL_UPDATES.getLast()));
+        assertThat(partition.state.getTrucks().getTruckCount()).isEqualTo(2);
+
+        truckIds.forEach(truckId -> applyUpdate(truckId, REMOVAL));
+        scanAfter(Duration.ofHours(50));
+        assertThat(partition.state.getTrucks().getRowCount()).isOne();
+        assertThat(exportFleet())
+                .filteredOn(line -> truckIds.contains(line.getTruckId()))
+                .extracting(line -> line.getFieldTimesMs().getExpiredRemoval())
+                .containsExactly(200_002L, 200_002L);
     }
 
     @Test
@@ -347,7 +420,7 @@ class OldBackupTest {
                     .addUpdates(REMOVAL.toBuilder().setTimeMs(index + 10)));
         }
         partition.executeBatch(removals);
-        expireTombstones();
+        scanAfter(Duration.ofHours(50));
     }
 
     private void applyUpdatesBelowATrackersTime() {
@@ -376,9 +449,13 @@ class OldBackupTest {
     }
 
     private void expireTombstonesAfter(Duration delay) {
+        scanAfter(delay);
+        assertThat(partition.state.getTrucks().getRowCount()).isZero();
+    }
+
+    private void scanAfter(Duration delay) {
         partition.advanceAge(delay);
         new RowCollector(partition, new SimulatedFleet(1)).expireTombstones(1);
-        assertThat(partition.state.getTrucks().getRowCount()).isZero();
         partition.restartFromSnapshot();
     }
 

@@ -113,13 +113,13 @@ class PartitionStateTest {
     @Test
     void newerFormatVersionIsRefused() {
         byte[] entry =
-                createCreations(1, 1).toBuilder().setFormatVersion(6).build().toByteArray();
-        byte[] header = SnapshotHeader.newBuilder().setFormatVersion(6).build().toByteArray();
+                createCreations(1, 1).toBuilder().setFormatVersion(7).build().toByteArray();
+        byte[] header = SnapshotHeader.newBuilder().setFormatVersion(7).build().toByteArray();
 
         assertThatThrownBy(() -> Formats.parseCommand(entry))
-                .hasMessage("log entry has format_version 6, but this build reads 1 to 5");
+                .hasMessage("log entry has format_version 7, but this build reads 1 to 6");
         assertThatThrownBy(() -> Snapshots.restoreState(0, List.of(header)))
-                .hasMessage("snapshot has format_version 6, but this build reads 1 to 5");
+                .hasMessage("snapshot has format_version 7, but this build reads 1 to 6");
     }
 
     @Test

@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.ExportRows;
 import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -123,13 +124,14 @@ final class SimulatedFleet implements RemotePartitions {
         List<byte[]> rows = new ArrayList<>();
         for (int partition = 0; partition < captures.size(); partition++) {
             for (boolean readsRemovals : List.of(false, true)) {
-                captures.get(partition)
-                        .readRows(ExportRowsRequest.newBuilder()
-                                .addAllExcludedTargets(cut.listExcludedTargets(partition))
-                                .setExpiredRemovals(readsRemovals)
-                                .build())
-                        .getRowsList()
-                        .forEach(row -> rows.add(row.toByteArray()));
+                ExportRowsRequest.Builder request = ExportRowsRequest.newBuilder()
+                        .addAllExcludedTargets(cut.listExcludedTargets(partition))
+                        .setExpiredRemovals(readsRemovals);
+                do {
+                    ExportRows page = captures.get(partition).readRows(request.build());
+                    page.getRowsList().forEach(row -> rows.add(row.toByteArray()));
+                    request.setFirstSlot(page.getNextSlot());
+                } while (request.getFirstSlot() > 0);
             }
         }
         List<ByteString> ids =

@@ -44,6 +44,7 @@ final class SimulatedPartition implements LedPartition {
 
     PartitionState state;
     long nowMs;
+    int formatVersion = Formats.VERSION;
 
     private final int partition;
     private final Map<Integer, byte[]> recordsBySlot = new HashMap<>();
@@ -70,10 +71,8 @@ final class SimulatedPartition implements LedPartition {
     }
 
     Effects applyCommand(Command.Builder command) {
-        byte[] entry = command.setFormatVersion(Formats.VERSION)
-                .setTimeMs(nowMs)
-                .build()
-                .toByteArray();
+        byte[] entry =
+                command.setFormatVersion(formatVersion).setTimeMs(nowMs).build().toByteArray();
         // Raft's own entries leave gaps between the indices of commands.
         Effects effects = state.apply(state.getSequence() + 2, Formats.parseCommand(entry));
         int[] slots = effects.copySlots();

@@ -141,10 +141,15 @@ public final class Directory {
         }
     }
 
-    /** Deletes the row in {@code slot} if it is a tombstone past retention. This must be the truck's directory. */
+    /** Leaves only the removal of the row in {@code slot} if it is a tombstone past retention. This must be the truck's directory. */
     void expireTombstone(int slot, int formatVersion, long watermarkMs, Effects effects) {
         byte[] row = trucks.getRow(slot);
-        if (isExpiredTombstone(row, effects.ageMs)) {
+        if (!isExpiredTombstone(row, effects.ageMs)) {
+            return;
+        }
+        if (formatVersion > FormatFive.VERSION && expiredRemovals.lacksCapacity(row)) {
+            trucks.replaceRow(slot, ExpiredRemovals.createOverflowRow(row));
+        } else {
             epochFloor = Math.max(epochFloor, trucks.getEpoch(slot));
             versionFloor = Math.max(versionFloor, Rows.getVersion(row));
             expirySequence = effects.sequence;
@@ -174,7 +179,9 @@ public final class Directory {
     }
 
     public static boolean isExpiredTombstone(byte[] row, long ageMs) {
-        return !Rows.isTruck(row) && ageMs - Rows.getStoredAgeMs(row) > TOMBSTONE_RETENTION_MS;
+        return !Rows.isTruck(row)
+                && ageMs - Rows.getStoredAgeMs(row) > TOMBSTONE_RETENTION_MS
+                && !ExpiredRemovals.isOverflowRow(row);
     }
 
     void saveTo(SnapshotHeader.Builder header) {

@@ -16,12 +16,15 @@ import java.util.function.Predicate;
 
 /**
  * The newest time and the backup fence of each truck whose tombstone this directory has deleted. Grants carry them to the truck's next
- * row, so that no older update restores the truck. The oldest times are evicted beyond a limit, and one bound remains of
- * them.
+ * row, so that no older update restores the truck. Beyond a limit a removal stays in an overflow row, because rows are
+ * captured and snapshotted without a copy. Formats 4 and 5 evicted the oldest times instead, and one bound remains of them.
  */
 final class ExpiredRemovals {
     /** Fits a hash table of 512 KiB. */
     private static final int MAX_TRUCK_COUNT = 24_000;
+
+    /** The position's age that marks an overflow row, which has no position. */
+    private static final long OVERFLOW_AGE_MS = Rows.MAX_TIME_MS;
 
     private static final int EVICTION_COUNT = 1_000;
     private static final int ENTRY_BYTES = 32;
@@ -34,19 +37,48 @@ final class ExpiredRemovals {
     private RemovalRecords records = new RemovalRecords();
     private long evictedMs = NEVER_MS;
 
+    /** Returns whether the tombstone {@code row} has a removal that needs an overflow row. */
+    boolean lacksCapacity(byte[] row) {
+        return timesMsByHash.size() >= MAX_TRUCK_COUNT
+                && Rows.getRemovalTimeMs(row) != NEVER_MS
+                && !timesMsByHash.containsKey(TruckIds.computeHash(Rows.getId(row)));
+    }
+
+    /** Returns a row without the values of {@code tombstone}, which takes updates as {@link #createFirstRow} does. */
+    static byte[] createOverflowRow(byte[] tombstone) {
+        byte[] row = Rows.createEmptyRow(Rows.getId(tombstone), Rows.getVersion(tombstone));
+        Rows.setRemovalTimeMs(row, getExpiredRemovalMs(tombstone));
+        Rows.setFlag(row, Rows.REMOVAL_EXPIRED_FLAG, true);
+        Rows.setBackupFenceMs(row, Rows.getBackupFenceMs(tombstone));
+        Rows.setFlag(row, Rows.EVICTION_FENCE_FLAG, Rows.hasFlag(tombstone, Rows.EVICTION_FENCE_FLAG));
+        Rows.setStoredAgeMs(row, Rows.getStoredAgeMs(tombstone));
+        Rows.setPositionAgeMs(row, OVERFLOW_AGE_MS);
+        return row;
+    }
+
+    /** Returns whether {@code row} is from {@link #createOverflowRow}, and still has only an expired removal. */
+    static boolean isOverflowRow(byte[] row) {
+        return Rows.getPositionAgeMs(row) == OVERFLOW_AGE_MS
+                && Rows.hasFlag(row, Rows.REMOVAL_EXPIRED_FLAG)
+                && Rows.getFieldMask(row) == 0;
+    }
+
+    /** An export of a removed truck also has its newer values. */
+    private static long getExpiredRemovalMs(byte[] tombstone) {
+        return Rows.isRemoved(tombstone) ? Rows.getNewestTimeMs(tombstone) : Rows.getRemovalTimeMs(tombstone);
+    }
+
     void recordTombstone(byte[] row, int formatVersion) {
         boolean hasFence = Rows.getBackupFenceMs(row) != NEVER_MS && !Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG);
         if (Rows.getRemovalTimeMs(row) == NEVER_MS && !hasFence) {
             return;
         }
-        // An export of a removed truck also has its newer values.
-        long timeMs = Rows.isRemoved(row) ? Rows.getNewestTimeMs(row) : Rows.getRemovalTimeMs(row);
         long hash = TruckIds.computeHash(Rows.getId(row));
-        timesMsByHash.mergeLong(hash, timeMs, Math::max);
+        timesMsByHash.mergeLong(hash, getExpiredRemovalMs(row), Math::max);
         if (hasFence) {
             fencesMsByHash.mergeLong(hash, Rows.getBackupFenceMs(row), Math::max);
         }
-        if (timesMsByHash.size() > MAX_TRUCK_COUNT) {
+        if (formatVersion <= FormatFive.VERSION && timesMsByHash.size() > MAX_TRUCK_COUNT) {
             long[] boundsMs = timesMsByHash
                     .keySet()
                     .longStream()
