@@ -15,5 +15,4 @@
 - **A half-closed HTTP/1.1 pipeline** got none of 60 responses, and all 60 updates were applied. The end of the input is the only sign that a client has left, and the gateway needs it to [drop abandoned requests](n40-abandoned-requests.md).
   The client sees a broken connection, after which the outcome is documented as unknown. `docs/api.md` now names the case.
 - **Console downloads** count against the memory of connections without a token. Through a proxy with 16 KB/s per connection, a node with a heap of 512 MB served 20 of 20 concurrent downloads of all 34 files, and 89 of 100.
-  The other 11 were reset at the limit of 32 MiB. That limit was kept, and `docs/overload.md` states the number. Without it, clients that have no token could exhaust the memory, and smaller writes would only move it:
-  most of the estimate is for the requests. No fix was tried. `ConsoleRouteTest.twoHundredSlowDownloadsAreNotReset` is expected to fail.
+  The other 11 were reset at the limit of 32 MiB. That limit was kept, and a download [now takes less of it](console-downloads-reset.md).

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.gateway;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.AnonymousBudget;
 import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.RequestHeaders;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -47,6 +48,7 @@ final class ConnectionGuard extends ChannelDuplexHandler implements AnonymousBud
     private final LongSupplier nanoClock;
     private final AnonymousBudget.Account account;
     private @Nullable StreamResets http2Streams;
+    private @Nullable DownloadQueue downloads;
     private int requestCount;
 
     /** The bytes received since the connection last had neither a request nor unsent bytes. */
@@ -82,12 +84,21 @@ final class ConnectionGuard extends ChannelDuplexHandler implements AnonymousBud
     }
 
     /** Must be called while the request's headers are handled. */
-    void onRequestStart(HttpMethod method) {
+    void onRequestStart(RequestHeaders headers) {
         requestCount++;
+        boolean hadQueue = downloads != null;
         detectHttp2();
-        if (http2Streams != null && method == HttpMethod.CONNECT) {
+        if (downloads != null && !hadQueue) {
+            downloads.addStartedRequest(headers);
+        }
+        if (http2Streams != null && headers.method() == HttpMethod.CONNECT) {
             http2Streams.allowHalfCloseOfNewestStream();
         }
+    }
+
+    /** Runs {@code task} as part of the connection's CPU time. */
+    void runCharged(Runnable task) {
+        account.runCharged(0, task);
     }
 
     /** May be called on any thread. */
@@ -170,7 +181,9 @@ final class ConnectionGuard extends ChannelDuplexHandler implements AnonymousBud
         Http2ConnectionHandler handler =
                 http2Streams == null ? channel.pipeline().get(Http2ConnectionHandler.class) : null;
         if (handler != null) {
-            http2Streams = new StreamResets(channel.pipeline().context(handler), this, nanoClock);
+            ChannelHandlerContext handlerContext = channel.pipeline().context(handler);
+            http2Streams = new StreamResets(handlerContext, this, nanoClock);
+            downloads = isAnonymous ? new DownloadQueue(handlerContext, handler, this) : null;
         }
     }
 
@@ -215,9 +228,12 @@ final class ConnectionGuard extends ChannelDuplexHandler implements AnonymousBud
         }
         long streamCount = requestCount;
         long retainedByteCount = inputByteCount * HELD_BYTES_PER_INPUT_BYTE;
-        if (http2Streams != null) {
-            streamCount = Math.max(streamCount, http2Streams.getStreamCount());
-            retainedByteCount = Math.min(retainedByteCount, streamCount * MAX_RETAINED_BYTES_PER_STREAM);
+        if (http2Streams != null && downloads != null) {
+            streamCount = Math.max(streamCount, (long) http2Streams.getStreamCount() - downloads.getQueuedCount());
+            // A download retains no input other than its headers.
+            long callCount = streamCount - downloads.getStartedCount();
+            retainedByteCount = Math.min(retainedByteCount, callCount * MAX_RETAINED_BYTES_PER_STREAM)
+                    + downloads.getHeldByteCount();
         }
         return streamCount * HELD_BYTES_PER_REQUEST + retainedByteCount + unsentByteCount;
     }

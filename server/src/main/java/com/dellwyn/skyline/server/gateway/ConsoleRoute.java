@@ -1,9 +1,11 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpHeaders;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -16,6 +18,7 @@ import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.file.HttpFile;
 import com.linecorp.armeria.server.file.MediaTypeResolver;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URL;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the web console from memory. Armeria's FileService opens the jar for each request, and leaves it to the GC. */
@@ -62,18 +66,44 @@ final class ConsoleRoute {
         }
         try {
             byte[] content = Resources.toByteArray(url);
-            String entityTag = Hashing.sha256().hashBytes(content).toString();
-            return HttpFile.builder(HttpData.wrap(content))
-                    .contentType(Objects.requireNonNullElse(
-                            MediaTypeResolver.ofDefault().guessFromPath(path, null), MediaType.OCTET_STREAM))
-                    .entityTag((_, _) -> entityTag)
-                    .lastModified(false)
-                    .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
-                    .cacheControl(ServerCacheControl.REVALIDATED)
-                    .build()
-                    .asService();
+            HttpService plain = createService(path, content, HttpHeaders.of());
+            HttpService compressed = createService(
+                    path, compressBytes(content), HttpHeaders.of(HttpHeaderNames.CONTENT_ENCODING, "gzip"));
+            return (context, request) -> (acceptsGzip(request) ? compressed : plain).serve(context, request);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static HttpService createService(String path, byte[] content, HttpHeaders headers) {
+        String entityTag = Hashing.sha256().hashBytes(content).toString();
+        return HttpFile.builder(HttpData.wrap(content))
+                .contentType(Objects.requireNonNullElse(
+                        MediaTypeResolver.ofDefault().guessFromPath(path, null), MediaType.OCTET_STREAM))
+                .entityTag((_, _) -> entityTag)
+                .lastModified(false)
+                .setHeaders(headers)
+                .setHeader(HttpHeaderNames.VARY, "accept-encoding")
+                .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+                .cacheControl(ServerCacheControl.REVALIDATED)
+                .build()
+                .asService();
+    }
+
+    /** Compressed, most of the console fits a socket's send buffer, so a slow download holds few requests in the gateway. */
+    private static byte[] compressBytes(byte[] content) throws IOException {
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
+            output.write(content);
+        }
+        return compressed.toByteArray();
+    }
+
+    /** An encoding with a weight counts as absent. */
+    private static boolean acceptsGzip(HttpRequest request) {
+        return Splitter.on(',')
+                .trimResults()
+                .splitToStream(request.headers().get(HttpHeaderNames.ACCEPT_ENCODING, ""))
+                .anyMatch("gzip"::equalsIgnoreCase);
     }
 }

@@ -106,7 +106,7 @@ public final class PublicPortGuard {
         }
         AtomicInteger requestCount = guard.isAnonymous() ? anonymousRequestCount : authenticatedRequestCount;
         int totalCount = requestCount.incrementAndGet();
-        guard.onRequestStart(request.method());
+        guard.onRequestStart(request.headers());
         var _ = context.log().whenComplete().thenRun(() -> {
             requestCount.decrementAndGet();
             guard.onRequestEnd();

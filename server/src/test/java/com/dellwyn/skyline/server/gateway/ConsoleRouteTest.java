@@ -1,10 +1,13 @@
 package com.dellwyn.skyline.server.gateway;
 
+import static com.dellwyn.skyline.server.gateway.GatewayFixture.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.dellwyn.skyline.server.gateway.GatewayOptions.Limits;
+import com.google.common.io.Resources;
 import com.linecorp.armeria.client.BlockingWebClient;
+import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
@@ -16,11 +19,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConsoleRouteTest {
     private static final int CONSOLE_FILE_COUNT = 34;
+    private static final GatewayOptions OPTIONS_WITH_TOKENS = new GatewayOptions(
+            GatewayFixture.HOST, 0, null, _ -> Optional.empty(), new Limits(32 << 20, 10, 1_000, 64 << 20));
 
     @Test
     void opensAFileOnlyOnce() {
@@ -47,32 +52,83 @@ class ConsoleRouteTest {
     }
 
     @Test
-    void twentySlowDownloadsAreNotReset() throws IOException {
-        assertSlowDownloadsStayOpen(20);
+    void compressesAFileOnlyForAClientThatAcceptsIt() throws IOException {
+        try (GatewayFixture fixture = new GatewayFixture()) {
+            BlockingWebClient client = BlockingWebClient.of(fixture.createUri("http", ""));
+            AggregatedHttpResponse plain = client.prepare()
+                    .get("/main.js")
+                    .header("accept-encoding", "br, gzip;q=0")
+                    .execute();
+            AggregatedHttpResponse compressed = client.prepare()
+                    .get("/main.js")
+                    .header("accept-encoding", "br, gzip")
+                    .execute();
+
+            assertThat(plain.headers().get("content-encoding")).isNull();
+            assertThat(compressed.headers().get("content-encoding")).isEqualTo("gzip");
+            assertThat(compressed.headers().get("etag"))
+                    .isNotEqualTo(plain.headers().get("etag"));
+            assertThat(new GZIPInputStream(compressed.content().toInputStream()))
+                    .hasBinaryContent(plain.content().array());
+        }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "downloads need no token, and past the memory limit of anonymous connections they are reset",
-            withExceptions = AssertionError.class)
+    void twentySlowDownloadsWithOpenRequestsAreNotReset() throws IOException {
+        assertSlowDownloadsStayOpen(20, false);
+    }
+
+    @Test
     void twoHundredSlowDownloadsAreNotReset() throws IOException {
-        assertSlowDownloadsStayOpen(200);
+        assertSlowDownloadsStayOpen(200, true);
+    }
+
+    @Test
+    void queuedDownloadsAreServedUnlessCancelled() throws IOException {
+        try (GatewayFixture fixture = new GatewayFixture(OPTIONS_WITH_TOKENS)) {
+            try (RawConnection browser = RawConnection.openHttp2(fixture, 0)) {
+                List<Integer> streamIds = startDownloads(browser, CONSOLE_FILE_COUNT, true);
+                assertThat(fixture.readGauge("open.requests")).isEqualTo(DownloadQueue.MAX_STARTED_COUNT);
+
+                browser.cancelCall(streamIds.removeLast());
+                browser.extendWindow(0, 1 << 20);
+                for (int streamId : streamIds) {
+                    browser.extendWindow(streamId, 1 << 16);
+                }
+
+                int fileByteCount = Resources.toByteArray(Resources.getResource("console/main.js")).length;
+                int unreadByteCount = streamIds.size() * fileByteCount;
+                while (unreadByteCount > 0) {
+                    unreadByteCount -=
+                            browser.readUntilFrame(RawConnection.DATA).payload().remaining();
+                }
+                waitUntilAsserted(
+                        () -> assertThat(fixture.readGauge("anonymous.bytes")).isZero());
+                browser.exchangePing();
+            }
+            fixture.waitUntilBudgetsAreEmpty();
+        }
+    }
+
+    @Test
+    void queuedDownloadsAreCharged() throws IOException {
+        try (GatewayFixture fixture = new GatewayFixture(OPTIONS_WITH_TOKENS);
+                RawConnection browser = RawConnection.openHttp2(fixture, 0)) {
+            startDownloads(browser, 1_000, true);
+
+            waitUntilAsserted(
+                    () -> assertThat(fixture.readGauge("anonymous.bytes")).isGreaterThan(1 << 20));
+        }
     }
 
     /** Each browser requests as many files as the console has, and has not yet read any. */
-    private static void assertSlowDownloadsStayOpen(int browserCount) throws IOException {
-        String[] fields = ":method GET :scheme http :authority localhost :path /main.js".split(" ");
-        GatewayOptions options = new GatewayOptions(
-                GatewayFixture.HOST, 0, null, _ -> Optional.empty(), new Limits(32 << 20, 10, 1_000, 64 << 20));
+    private static void assertSlowDownloadsStayOpen(int browserCount, boolean endsRequests) throws IOException {
         List<RawConnection> browsers = new ArrayList<>();
-        try (GatewayFixture fixture = new GatewayFixture(options)) {
+        try (GatewayFixture fixture = new GatewayFixture(OPTIONS_WITH_TOKENS)) {
             assertThatCode(() -> {
                         while (browsers.size() < browserCount) {
                             browsers.add(RawConnection.openHttp2(fixture, 0));
-                            for (int index = 0; index < CONSOLE_FILE_COUNT; index++) {
-                                var _ = browsers.getLast().startStream(fields);
-                            }
-                            browsers.getLast().exchangePing();
+                            startDownloads(browsers.getLast(), CONSOLE_FILE_COUNT, endsRequests);
                         }
                         for (RawConnection browser : browsers) {
                             browser.exchangePing();
@@ -84,5 +140,17 @@ class ConsoleRouteTest {
                 browser.close();
             }
         }
+    }
+
+    /** Returns the stream ids. */
+    private static List<Integer> startDownloads(RawConnection browser, int fileCount, boolean endsRequests)
+            throws IOException {
+        String[] fields = ":method GET :scheme http :authority localhost :path /main.js".split(" ");
+        List<Integer> streamIds = new ArrayList<>();
+        while (streamIds.size() < fileCount) {
+            streamIds.add(endsRequests ? browser.sendRequestWithoutBody(fields) : browser.startStream(fields));
+        }
+        browser.exchangePing();
+        return streamIds;
     }
 }

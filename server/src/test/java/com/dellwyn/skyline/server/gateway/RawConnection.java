@@ -92,7 +92,16 @@ final class RawConnection implements AutoCloseable {
                         .split(" "));
     }
 
+    /** Returns the stream id. */
+    int sendRequestWithoutBody(String... fields) throws IOException {
+        return sendHeaders(END_STREAM, fields);
+    }
+
     int startStream(String... fields) throws IOException {
+        return sendHeaders(0, fields);
+    }
+
+    private int sendHeaders(int flags, String... fields) throws IOException {
         ByteArrayOutputStream block = new ByteArrayOutputStream();
         for (int index = 0; index < fields.length; index++) {
             if (index % 2 == 0) {
@@ -103,7 +112,7 @@ final class RawConnection implements AutoCloseable {
         }
         int streamId = nextStreamId;
         nextStreamId += 2;
-        sendFrame(HEADERS, END_HEADERS, streamId, block.toByteArray());
+        sendFrame(HEADERS, END_HEADERS | flags, streamId, block.toByteArray());
         return streamId;
     }
 
