@@ -1,39 +1,37 @@
-# The first load of a zone can exhaust its coordinator's heap
+# The first load of a zone could exhaust its coordinator's heap
 
-Open. A tester, a model, subscribed 8 queries in one zone of 122,000 to 130,000 trucks, on coordinators of 160 MB. The zone must stop and [refuse its queries](../docs/overload.md#memory-of-zones).
-In 7 of 10 runs, on two builds, its coordinator exited with `OutOfMemoryError` instead. No data was lost.
+**Found by** a tester, a model, who subscribed 8 queries in one zone of 122,000 to 130,000 trucks, on coordinators of 160 MB. The zone must stop and
+[refuse its queries](../docs/overload.md#memory-of-zones). In 7 of 10 runs its coordinator exited with `OutOfMemoryError` instead. No data was lost.
 
-## Established
+## Causes and fixes
 
-**The allocation.** One more run on real processes, with exceptions logged, failed at the array of the first certificates: `Zone.applyEntry`, `CertifiedFleet.reserveCertificates`, `BlockStore.allocateArray`.
-Another run, with heap dumps enabled, ended without a dump, so there is no histogram.
+The first two were seen on real processes, at the array of the first certificates. The others come from reading, and are shown by unit tests.
 
-**The missing reservation.** `MemoryBudget.reserveBytes` counts from the last reported usage, and `ZoneMemory.Account` charges the largest such sum. In a first cut, the zone reserves the entry and its slots,
-allocates them, and reserves the certificates before it reports a new usage. So the two reservations are not added, and the smaller one is never charged.
+| cause | fix |
+| --- | --- |
+| A reservation counts from the last reported usage, and the largest is charged. A first cut reserved its slots and then its certificates against the same usage, so one of the two was never charged. Tables, growth and successive snapshots did the same. | A zone reports before each array of certificates, and adds up its other reservations until its next report. |
+| The serial collector, which nodes with less than a core use, puts an array in one generation. With 512 MB and 205 MB live, an array of about 150 MB fit in neither. | `HeapGenerations` decides whether an array is certain to fit. |
+| A successor copied and restored its predecessor's table before it reserved anything. | It reserves the copy, its tables and the log's tail first, until its first cut. |
+| Batches were not counted while they waited for the zone's thread or for a closed cut, nor were the decoded candidates of a zone that had a cut. | All count. At 95%, a zone with over 1% of the heap in its queue drops the batch and all later ones, and fails. |
+| Standbys are discarded as zones grow, but only at the next maintenance round, and never while a successor needs them. | They count against the limit of 95%. |
+| A refused reservation stayed charged until its zone was closed. Meanwhile every other zone failed at its next cut. | It is released at once. A zone that grows by less than 0.2% of the heap in a tick is exempt from the limit of 95%. |
 
-The engine alone, with 129,000 trucks of one fix in 4 snapshots, and a full collection at each step (one run):
+## Real processes
 
-| step | reserved, MB | charged, MB | live heap, MB |
-| --- | --- | --- | --- |
-| All snapshots are assembled. | | 18.7 | 25.3 |
-| The entry and its slots are reserved. | 71.8 | 90.5 | 25.3 |
-| The certificates are reserved. | 51.3 | **90.5** | 80.6 |
-| The first wave of certificates reports its usage. | | 117.5 | **132.0** |
+One storage node and one coordinator, whose process was new for each size. Trucks had one fix, and were all in one zone. One run per size, in thousands of trucks:
 
-## Inferred
+| coordinator | before | after |
+| --- | --- | --- |
+| 160 MB, serial | 80 and 90 are served. 100 and 140 are refused. **110, 120 and 130 exit.** | 80 to 95 are served. 100 to 140, and 300, are refused. |
+| 160 MB, G1 | 80 and 90 are served. 100 and 110 are refused. **120, 130 and 140 exit.** | The same. |
+| 512 MB, serial | 280 and 320 are served. **360, 400, 440 and 480 exit.** | 280 and 320 are served. 335 to 480 are refused. |
 
-A coordinator of 160 MB lets a loading zone reserve about 97 MB: 90% of the heap, less its base of 46.5 MB. So 90.5 MB pass, and the array of 51 MB then does not fit.
-The clean refusals were probably runs in which the first reservation already exceeded the limit, because of more candidates, the warm-up or a heap correction. That was not observed.
+With the fix, no coordinator exited either while its zone grew past the limit, with 160 MB and the serial collector or 384 MB and G1.
 
-Larger heaps should have the same defect, for a zone whose first cut is just below the limit. `Zone.applyTable` reserves in the same order. Neither was run.
-Batches that wait in `ZoneFeed` are not charged either, but the tester also saw the failure without updates.
+**Rejected.** A smaller young generation for the serial collector would let arrays use nearly all of the heap, but changes the collections of every small node.
+Counting standbys against the limit for loading zones could refuse a zone for good, because they are discarded only once the zone is charged.
 
-## Proposed fix, not tried
+**Cost.** One more usage report per array and per large batch, and two locks per batch. With the serial collector, a single zone is refused once its certificates exceed
+about 28% of the heap, as with 335,000 trucks in 512 MB. A zone on such a node also fails earlier when it grows, if the sum is above 69%.
 
-In `CertifiedFleet.shareWork`, run `waveListener` before `reserveCertificates` too. The zone then reports its trucks and indices, and the reservation for the certificates is added to a current usage.
-The live heap exceeded even the reported usage by 14.5 MB, so the run on real processes must be repeated afterwards.
-
-**Cost.** Expected: one more usage report per wave of a first build, and refusals of some zones that now load with no margin.
-
-**Test.** `MemoryUsageTest.reservationsCoverThePeakUsageOfTheFirstCut`, an expected failure. After a usage of 6.8 million bytes, 40,000 trucks reserve 22.8 and then 20.2 million.
-So 29.6 million are charged, and the usage reaches 42.6 million. The sum of both reservations would cover it.
+**Tests.** `MemoryUsageTest`, `ZoneMemoryTest`, `ZoneQueriesTest.snapshotCountsAgainstTheHeapBeforeTheFirstCut` and `ZoneAdmissionTest.successorDoesNotRestoreATableThatDoesNotFit`.

@@ -93,7 +93,7 @@ which was not measured. The full load was not run again: its 3.6 GB of live data
 
 ## Limits of the fix
 
-The budgets of a gateway, the captures of exports, standbys, and snapshots that are being sent or installed are outside the sum. Each is bounded, but all at their limits together exceed the rest of the heap.
+The budgets of a gateway, the captures of exports, and snapshots that are being sent or installed are outside the sum. Each is bounded, but all at their limits together exceed the rest of the heap.
 Updates enlarge the engines and zones by about 7% of a full heap, so a zone that was loaded at the limit can still fail later. The zones of a failed node are served only if they fit on the others.
 
 The limit for a cluster of one has a cost that remains: a node of 1 GB with 660,000 trucks from 0.3.0 refused updates that add a fix, and its backup restored 517,942 trucks into the same size.

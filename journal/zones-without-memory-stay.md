@@ -18,7 +18,7 @@ abandoned. They get no resized zones for 1 minute and none from balancing for 10
 
 **Failed attempts.**
 - Giving the parts of a divided zone to another node, as for a lagging one. All queries of the case with 320 MB were fresh after 30 s, but in the drain case
-  the other node ended with `OutOfMemoryError`, in two of two runs. Each part restores the whole table of its predecessor, and both did so at once.
+  the other node ended with `OutOfMemoryError`, in two of two runs. Each part restores the whole table of its predecessor, and both did so at once, [without a reservation](first-load-exhausts-heap.md) at that time.
   The case with 320 MB was not run again with the final design.
 - Discarding the resize alone. It had used up the round's changes of loaded zones, so nothing moved.
 
@@ -29,8 +29,5 @@ A move that does not fit bars its target for that time too. `status` can name th
 
 ## Still open
 
-- A zone that starts from a log copies the table and restores its assembler before `Zone.applyTable` reserves memory. Several successors on one nearly full
-  node can thus exhaust its heap. Not tried: charging the standby's size in `MemoryAdmission.tryAdmitZone`.
-  Test: `ZoneAdmissionTest.successorDoesNotRestoreATableThatDoesNotFit`.
 - Admission keeps no memory for queries after a failover, so the remaining nodes may refuse queries that were served.
   Test: `RowGrowthTest.admittedFleetLeavesMemoryForQueriesAfterAFailure`, which checks the estimate, not a refusal.

@@ -39,6 +39,8 @@ final class BatchQueues {
     /** By partition, the sequence that the first snapshots depend on. */
     private final long[] requiredCut;
 
+    private long queuedBytes;
+
     BatchQueues(int partitionCount) {
         queues = IntStream.range(0, partitionCount)
                 .<List<CandidateBatch>>mapToObj(partition -> new ArrayList<>())
@@ -62,6 +64,11 @@ final class BatchQueues {
 
     boolean hasBatchOfEveryPartition() {
         return queues.stream().noneMatch(List::isEmpty);
+    }
+
+    /** Returns the length of the queued batches. */
+    long getQueuedBytes() {
+        return queuedBytes;
     }
 
     long[] copyCut() {
@@ -91,10 +98,11 @@ final class BatchQueues {
             blockedBytes[partition] += measureBatch(batch);
         }
         if (blockedBytes[partition] > MAX_BLOCKED_BYTES) {
-            queues.get(partition).clear();
+            removeBatches(queues.get(partition));
             return Action.RESUBSCRIBE;
         }
         queues.get(partition).add(batch);
+        queuedBytes += batch.changes().length;
         return Action.NONE;
     }
 
@@ -110,7 +118,7 @@ final class BatchQueues {
         streams[partition] = announcement.stream();
         awaitsSnapshot.set(partition);
         blockedBytes[partition] = 0;
-        queues.get(partition).clear();
+        removeBatches(queues.get(partition));
         return Action.SEND_INVENTORY;
     }
 
@@ -144,9 +152,16 @@ final class BatchQueues {
                 blockedBytes[partition] -= batch.kind() == Kind.SNAPSHOT ? 0 : measureBatch(batch);
                 hasReleased = true;
             }
-            released.clear();
+            removeBatches(released);
         }
         return hasReleased;
+    }
+
+    private void removeBatches(List<CandidateBatch> batches) {
+        for (CandidateBatch batch : batches) {
+            queuedBytes -= batch.changes().length;
+        }
+        batches.clear();
     }
 
     private int countSatisfied(int partition, int[] counts) {

@@ -31,6 +31,9 @@ final class CandidateStore {
 
     private static final int MAX_RETAINED_COUNT = 1 << 12;
 
+    /** A truck's header and padding, and its entry in {@code changedTrucks}. */
+    private static final long BYTES_PER_CHANGE = 64;
+
     /** Observes each change of a slot's truck, which is null if it has none. */
     interface Listener {
         void onTruckChanged(int slot, byte @Nullable [] truck);
@@ -50,6 +53,7 @@ final class CandidateStore {
     /** The last copy of each changed slot. A slot without an origin keeps its id until the cut is published. */
     private Int2ObjectLinkedOpenHashMap<byte[]> changedTrucks = new Int2ObjectLinkedOpenHashMap<>();
 
+    private long changedBytes;
     private byte[] probe = {};
     private int probeHash;
 
@@ -76,9 +80,9 @@ final class CandidateStore {
         return slotsById.size();
     }
 
-    /** Returns the length of the trucks that have changed since the published cut. */
+    /** Returns the heap usage of the trucks that have changed since the published cut. */
     long countChangedBytes() {
-        return changedTrucks.values().stream().mapToLong(truck -> truck.length).sum();
+        return changedBytes + BYTES_PER_CHANGE * changedTrucks.size();
     }
 
     /** Returns the slots that hold a truck. */
@@ -176,6 +180,7 @@ final class CandidateStore {
                 changedOrigins[count++] = origin;
             }
         }
+        changedBytes = 0;
         // A new map is young like its values, so the collector need not track its references.
         changedTrucks = new Int2ObjectLinkedOpenHashMap<>(Math.min(slots.length, MAX_RETAINED_COUNT));
         return new ZoneLogEntry(
@@ -222,7 +227,8 @@ final class CandidateStore {
 
     private void markChanged(int slot, byte[] truck) {
         isChanged.set(slot);
-        changedTrucks.put(slot, truck);
+        byte[] previous = changedTrucks.put(slot, truck);
+        changedBytes += truck.length - (previous == null ? 0 : previous.length);
     }
 
     private int appendSlot() {

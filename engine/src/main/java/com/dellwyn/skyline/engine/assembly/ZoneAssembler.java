@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class ZoneAssembler {
     private static final int REFERENCE_SAMPLE_COUNT = 1_000;
 
+    /** A refetch or a burst can be as large as a snapshot. */
+    private static final int MIN_LARGE_BATCH_BYTES = 64 << 10;
+
     /** A new reference costs a refetch, so it must be this share of the zone's radius from the old one. */
     private static final double MIN_REFERENCE_SHIFT = 0.1;
 
@@ -67,7 +70,7 @@ public final class ZoneAssembler {
     private Map<Long, FilterSet> sentFilters = Map.of();
 
     private long @Nullable [] publishedCut;
-    private IntConsumer snapshotListener = _ -> {};
+    private IntConsumer batchListener = _ -> {};
     private boolean isRestoring;
     private boolean hasUncheckedBatches;
 
@@ -121,9 +124,9 @@ public final class ZoneAssembler {
         }
     }
 
-    /** {@code byteCountListener} gets the length of each snapshot before it is decoded. */
-    public void setSnapshotListener(IntConsumer byteCountListener) {
-        snapshotListener = byteCountListener;
+    /** {@code byteCountListener} gets the length of each snapshot, and of each other large batch, before it is decoded. */
+    public void setBatchListener(IntConsumer byteCountListener) {
+        batchListener = byteCountListener;
     }
 
     /** Queues a batch for {@link #assembleCut}. The batches of one stream must arrive in order and without gaps. */
@@ -198,9 +201,9 @@ public final class ZoneAssembler {
         return store.getTruckCount();
     }
 
-    /** Returns the length of the candidates that wait for the next cut. Takes a pass over them. */
+    /** Returns the heap usage of the batches and candidates that wait for a cut. */
     public long countUnpublishedBytes() {
-        return store.countChangedBytes();
+        return queues.getQueuedBytes() + store.countChangedBytes();
     }
 
     public int getFilterCount() {
@@ -223,8 +226,8 @@ public final class ZoneAssembler {
     }
 
     private void applyBatch(CandidateBatch batch) {
-        if (batch.kind() == CandidateBatch.Kind.SNAPSHOT) {
-            snapshotListener.accept(batch.changes().length);
+        if (batch.kind() == CandidateBatch.Kind.SNAPSHOT || batch.changes().length >= MIN_LARGE_BATCH_BYTES) {
+            batchListener.accept(batch.changes().length);
         }
         mirrors[batch.stream().partition()].applyBatch(batch);
     }

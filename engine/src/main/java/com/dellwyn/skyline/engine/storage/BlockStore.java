@@ -88,9 +88,12 @@ public final class BlockStore<A> {
 
     /** Returns the heap usage, if an element has {@code elementBytes} bytes. */
     public long countBytes(int elementBytes) {
-        long arrayBytes = (long) capacity * elementBytes;
-        long unusableBytes = 2 * arrayBytes < REGION_BYTES ? 0 : Math.floorMod(-arrayBytes, REGION_BYTES);
-        return arrayBytes + unusableBytes + (long) blocks.length * Long.BYTES;
+        return roundToRegions((long) capacity * elementBytes) + (long) blocks.length * Long.BYTES;
+    }
+
+    /** Returns the heap usage of an array of {@code arrayBytes}. */
+    public static long roundToRegions(long arrayBytes) {
+        return arrayBytes + (2 * arrayBytes < REGION_BYTES ? 0 : Math.floorMod(-arrayBytes, REGION_BYTES));
     }
 
     /** Returns the number of elements that new blocks can take before the array grows. */
@@ -189,9 +192,10 @@ public final class BlockStore<A> {
             throw new IllegalStateException(
                     "a store needs %d elements, but holds at most %d".formatted(neededCount, MAX_CAPACITY));
         }
-        capacity = (int) Math.min(MAX_CAPACITY, neededCount + neededCount / spareDivisor + MIN_SPARE_CAPACITY);
-        allocationListener.accept(capacity);
-        array = arrayFactory.apply(capacity);
+        int newCapacity = (int) Math.min(MAX_CAPACITY, neededCount + neededCount / spareDivisor + MIN_SPARE_CAPACITY);
+        allocationListener.accept(newCapacity);
+        array = arrayFactory.apply(newCapacity);
+        capacity = newCapacity;
     }
 
     private IntArrayList getFreeOffsets(int unitCount) {

@@ -22,6 +22,14 @@ public interface MemoryBudget {
     /** Called on the zone's thread after each bounded step of work. If it throws, the zone must be discarded. */
     void checkUsage(Usage usage);
 
-    /** The same before a step that allocates up to {@code byteCount} bytes beyond the last usage. */
+    /**
+     * The same before a step after which the zone holds up to {@code byteCount} bytes beyond the last usage. Reservations are not
+     * added, so a later one must include an earlier one that no usage has followed.
+     */
     default void reserveBytes(long byteCount) {}
+
+    /** Reserves {@code otherBytes} and one array of {@code arrayBytes}, which needs contiguous memory. */
+    default void reserveArray(long arrayBytes, long otherBytes) {
+        reserveBytes(arrayBytes + otherBytes);
+    }
 }

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.storage.BlockStore;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,8 @@ public final class Zone {
     /** An entry's header and padding for each truck, and its columns. */
     private static final long ENTRY_BYTES_PER_TRUCK = 32;
 
-    /** A snapshot, the arrays of its trucks and their entries in the assembler's tables. */
-    private static final long DECODED_BYTES_PER_SNAPSHOT_BYTE = 4;
+    /** The arrays of a batch's trucks, and their entries in the assembler's tables. */
+    private static final long DECODED_BYTES_PER_BATCH_BYTE = 3;
 
     private final ZoneAssembler assembler;
     private final Tile tile;
@@ -41,8 +42,17 @@ public final class Zone {
     /** Null until its first use, because hundreds of zones may wait for their turn to load. */
     private @Nullable ZoneEvaluator evaluator;
 
-    private int reportedCandidateCount;
+    /** Copies of the assembler's numbers, because another thread may use it while the evaluator reports. */
+    private int assemblerSlotLimit;
+
+    private long unpublishedBytes;
+
+    /** The entry or table that is being applied. */
     private long entryBytes;
+
+    /** What has been reserved since the last report. */
+    private long reservedBytes;
+
     private boolean hasCut;
 
     public Zone(Tile tile, int partitionCount, ZoneAssembler.Settings settings, Upstream upstream) {
@@ -60,11 +70,16 @@ public final class Zone {
         this.tile = tile;
         this.parallelism = parallelism;
         assembler = new ZoneAssembler(new Area(tile), partitionCount, settings, trucks.current, upstream);
-        trucks.current.setAllocationListener(budget::reserveBytes);
-        assembler.setSnapshotListener(byteCount -> {
+        trucks.current.setAllocationListener(this::reserveStoreArray);
+        assembler.setBatchListener(byteCount -> {
             reportLoadingUsage();
-            budget.reserveBytes(DECODED_BYTES_PER_SNAPSHOT_BYTE * byteCount);
+            addReservation(DECODED_BYTES_PER_BATCH_BYTE * byteCount);
         });
+    }
+
+    /** Returns what a zone needs to restore a copy of a table, until it builds the certificates. */
+    public static long estimateRestoreBytes(int truckCount, long tableBytes) {
+        return FIXED_BYTES + 2 * tableBytes + (ASSEMBLER_BYTES_PER_SLOT + NEW_SLOT_BYTES) * truckCount;
     }
 
     /** Returns the assembler. Each entry that it assembles must go to {@link #applyEntry} before its next call. */
@@ -82,17 +97,19 @@ public final class Zone {
         return entry;
     }
 
-    /** Before the first cut, reports the candidates that the assembler has collected. Call it after each assembly. */
+    /** Reports the batches and candidates that the assembler has collected, if they have changed. Call it after each assembly. */
     public void reportLoadingUsage() {
-        int candidateCount = assembler.getCandidateCount();
-        if (!hasCut && candidateCount > reportedCandidateCount + reportedCandidateCount / 8) {
-            reportedCandidateCount = candidateCount;
-            budget.checkUsage(new MemoryBudget.Usage(
-                    FIXED_BYTES
-                            + (ASSEMBLER_BYTES_PER_SLOT + 2 * ENTRY_BYTES_PER_TRUCK) * candidateCount
-                            + assembler.countUnpublishedBytes(),
-                    0,
-                    0));
+        if (reservedBytes == 0
+                && assemblerSlotLimit == assembler.getSlotLimit()
+                && unpublishedBytes == assembler.countUnpublishedBytes()) {
+            return;
+        }
+        assemblerSlotLimit = assembler.getSlotLimit();
+        unpublishedBytes = assembler.countUnpublishedBytes();
+        if (evaluator == null) {
+            reportUsage(MemoryBudget.Usage.NONE);
+        } else {
+            evaluator.checkMemory(0);
         }
     }
 
@@ -101,9 +118,12 @@ public final class Zone {
         if (hasCut) {
             throw new IllegalStateException("a zone cannot apply a table after its first cut");
         }
-        budget.reserveBytes(2 * table.countBytes() + NEW_SLOT_BYTES * table.getTruckCount());
+        entryBytes = table.countBytes();
+        // The store reserves its own array.
+        addReservation(estimateRestoreBytes(table.getTruckCount(), entryBytes) - entryBytes);
         trucks.putAll(table.getTrucks());
         obtainEvaluator().updateAnswers();
+        entryBytes = 0;
         hasCut = true;
     }
 
@@ -211,12 +231,12 @@ public final class Zone {
             evaluator = new ZoneEvaluator(tile, parallelism, WorkLimits.DEFAULT, trucks, new MemoryBudget() {
                 @Override
                 public void checkUsage(Usage usage) {
-                    budget.checkUsage(addAssembler(usage));
+                    reportUsage(usage);
                 }
 
                 @Override
-                public void reserveBytes(long byteCount) {
-                    budget.reserveBytes(byteCount);
+                public void reserveArray(long arrayBytes, long otherBytes) {
+                    budget.reserveArray(arrayBytes, reservedBytes + otherBytes);
                 }
             });
         }
@@ -230,16 +250,33 @@ public final class Zone {
             byte[] truck = entry.trucks()[index];
             if (truck != null) {
                 entryBytes += ENTRY_BYTES_PER_TRUCK + truck.length;
-                newSlotBytes += entry.slots()[index] < slotLimit ? 0 : NEW_SLOT_BYTES + truck.length;
+                newSlotBytes += entry.slots()[index] < slotLimit ? 0 : NEW_SLOT_BYTES;
             }
         }
-        budget.reserveBytes(entryBytes + newSlotBytes);
+        addReservation(entryBytes + newSlotBytes);
     }
 
-    private MemoryBudget.Usage addAssembler(MemoryBudget.Usage usage) {
-        long assemblerBytes = FIXED_BYTES + ASSEMBLER_BYTES_PER_SLOT * trucks.current.getSlotLimit();
-        return new MemoryBudget.Usage(
-                usage.truckBytes() + assemblerBytes, usage.queryBytes(), usage.batchBytes() + entryBytes);
+    private void addReservation(long byteCount) {
+        reservedBytes += byteCount;
+        budget.reserveBytes(reservedBytes);
+    }
+
+    /** A later reservation includes only the growth of the store, because the array replaces another. */
+    private void reserveStoreArray(int length) {
+        long arrayBytes = BlockStore.roundToRegions(length);
+        budget.reserveArray(arrayBytes, reservedBytes);
+        reservedBytes += Math.max(0, arrayBytes - trucks.current.countBytes());
+    }
+
+    /** Reports the evaluator's {@code usage} with the assembler's, which ends all reservations. */
+    private void reportUsage(MemoryBudget.Usage usage) {
+        long assemblerBytes =
+                FIXED_BYTES + ASSEMBLER_BYTES_PER_SLOT * Math.max(assemblerSlotLimit, trucks.current.getSlotLimit());
+        reservedBytes = 0;
+        budget.checkUsage(new MemoryBudget.Usage(
+                usage.truckBytes() + assemblerBytes,
+                usage.queryBytes(),
+                usage.batchBytes() + unpublishedBytes + entryBytes));
     }
 
     private void requireConsistent() {

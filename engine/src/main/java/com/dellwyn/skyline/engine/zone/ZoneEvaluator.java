@@ -8,6 +8,7 @@ import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.storage.BlockStore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -68,7 +69,11 @@ public final class ZoneEvaluator {
         this.budget = budget;
 
         partFleet = new CertifiedFleet(new Scope.Inside(new Area(tile), limits), parallelism, () -> checkMemory(0));
-        partFleet.setAllocationListener(budget::reserveBytes);
+        partFleet.setAllocationListener(byteCount -> {
+            // The indices may have grown since the last report.
+            checkMemory(0);
+            budget.reserveArray(BlockStore.roundToRegions(byteCount), 0);
+        });
         parts = new PartTable(partFleet, owners, limits);
         queryCost = new QueryCost(owners, parts);
         verdictMap = new VerdictMap(tile, partFleet.getTrucks());

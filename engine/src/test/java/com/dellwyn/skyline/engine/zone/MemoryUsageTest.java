@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.assembly.ZoneTable;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
@@ -26,7 +27,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openjdk.jol.info.GraphStats;
 
 /** Compares the usage that a zone reports with the size of its object graph. */
@@ -98,21 +98,67 @@ class MemoryUsageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the reservation for the first certificates is not added to the reservation for the first cut",
-            withExceptions = AssertionError.class)
     void reservationsCoverThePeakUsageOfTheFirstCut() {
         int truckCount = 40_000;
-        SlotChanges snapshot = new SlotChanges();
-        for (int slot = 0; slot < truckCount; slot++) {
-            snapshot.addCandidate(slot, createTruck(slot, drawCriteria(), random.nextInt(10_000_000), 1));
-        }
+        byte[] snapshot = encodeTrucks(truckCount);
         applyBatch(CandidateBatch.Kind.ANNOUNCEMENT, new PartitionSummary(truckCount, 0).encode());
-        applyBatch(CandidateBatch.Kind.SNAPSHOT, snapshot.drain());
+        applyBatch(CandidateBatch.Kind.SNAPSHOT, snapshot);
 
         assertThat(recorder.peakUsageBytes)
                 .as("peak usage of a first cut with %d trucks, against the highest reserved total", truckCount)
                 .isLessThanOrEqualTo(recorder.peakReservedTotalBytes);
+    }
+
+    @Test
+    void reservationsCoverThePeakUsageOfATable() {
+        ZoneTable table = new ZoneTable(0);
+        table.applyEntry(createEntry(20_000, this::createScatteredTruck));
+
+        zone.applyTable(table);
+
+        assertThat(recorder.peakUsageBytes).isLessThanOrEqualTo(recorder.peakReservedTotalBytes);
+        assertThat(Zone.estimateRestoreBytes(table.getTruckCount(), table.countBytes()))
+                .as("the reservation before the copy, which must refuse no zone that fits")
+                .isBetween(recorder.peakUsageBytes / 2, recorder.peakUsageBytes);
+    }
+
+    @Test
+    void certificatesOfAGrowingZoneAreReservedBesideItsNewSlots() {
+        putTrucks(2_000, this::createScatteredTruck);
+        recorder.maxUnreservedBytes = 0;
+
+        putTrucks(20_000, this::createScatteredTruck);
+
+        assertThat(recorder.maxUnreservedBytes).isLessThan(1 << 20);
+    }
+
+    @Test
+    void batchesThatWaitForACutAreReported() {
+        putTrucks(1, this::createScatteredTruck);
+        long initialBytes = recorder.usage.getTotalBytes();
+        byte[] changes = encodeTrucks(20_000);
+        StreamId stream = new StreamId(0, 1, 1);
+        zone.getAssembler()
+                .receiveBatch(new CandidateBatch(
+                        stream, CandidateBatch.Kind.ANNOUNCEMENT, 1, 0, Map.of(), new PartitionSummary(1, 0).encode()));
+        zone.getAssembler()
+                .receiveBatch(new CandidateBatch(stream, CandidateBatch.Kind.SNAPSHOT, 1, 0, Map.of(), changes));
+
+        zone.reportLoadingUsage();
+
+        assertThat(recorder.usage.getTotalBytes() - initialBytes).isEqualTo(changes.length);
+    }
+
+    private byte[] encodeTrucks(int truckCount) {
+        SlotChanges changes = new SlotChanges();
+        for (int slot = 0; slot < truckCount; slot++) {
+            changes.addCandidate(slot, createScatteredTruck(slot));
+        }
+        return changes.drain();
+    }
+
+    private byte[] createScatteredTruck(int slot) {
+        return createTruck(slot, drawCriteria(), random.nextInt(10_000_000), 1);
     }
 
     private void applyBatch(CandidateBatch.Kind kind, byte[] changes) {
@@ -139,11 +185,15 @@ class MemoryUsageTest {
     }
 
     private void putTrucks(int count, IntFunction<byte[]> factory) {
-        zone.replayEntry(new ZoneLogEntry(
+        zone.replayEntry(createEntry(count, factory));
+    }
+
+    private static ZoneLogEntry createEntry(int count, IntFunction<byte[]> factory) {
+        return new ZoneLogEntry(
                 new long[] {count},
                 IntStream.range(0, count).toArray(),
                 IntStream.range(0, count).mapToObj(factory).toArray(byte[][]::new),
-                LongStream.range(0, count).toArray()));
+                LongStream.range(0, count).toArray());
     }
 
     private void openQuery(int index) {
@@ -160,6 +210,9 @@ class MemoryUsageTest {
         /** The highest sum of a reservation and the last usage before it, which is what a coordinator charges. */
         long peakReservedTotalBytes;
 
+        /** The most by which a report has exceeded the previous one and every reservation. */
+        long maxUnreservedBytes;
+
         @Override
         public void reserveBytes(long byteCount) {
             peakReservedTotalBytes = Math.max(peakReservedTotalBytes, usage.getTotalBytes() + byteCount);
@@ -170,6 +223,9 @@ class MemoryUsageTest {
 
         @Override
         public void checkUsage(Usage newUsage) {
+            maxUnreservedBytes = Math.max(
+                    maxUnreservedBytes,
+                    newUsage.getTotalBytes() - Math.max(usage.getTotalBytes(), peakReservedTotalBytes));
             usage = newUsage;
             peakUsageBytes = Math.max(peakUsageBytes, usage.getTotalBytes());
             if (usage.getTotalBytes() > 100 << 20) {

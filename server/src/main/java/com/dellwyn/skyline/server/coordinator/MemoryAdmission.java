@@ -63,7 +63,10 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
         this.services = services;
         heapBytes = services.runtime().getMaxHeapBytes();
         memory = new ZoneMemory(
-                heapBytes, services.partitionBytes(), new HeapCorrection(services.runtime())::computeUncountedBytes);
+                heapBytes,
+                services.partitionBytes(),
+                new HeapCorrection(services.runtime())::computeUncountedBytes,
+                services.runtime().getHeapGenerations());
         this.standbyLimitBytes = standbyLimitBytes;
     }
 
@@ -83,6 +86,11 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
 
     long getUsedBytes() {
         return memory.getUsedBytes();
+    }
+
+    /** See {@link ZoneMemory#setStandbyBytes}. */
+    void setStandbyBytes(long byteCount) {
+        memory.setStandbyBytes(byteCount);
     }
 
     /** Returns the size of the partitions that a zone may load without filters. */

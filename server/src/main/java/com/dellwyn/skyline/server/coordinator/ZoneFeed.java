@@ -27,11 +27,13 @@ final class ZoneFeed implements Upstream {
     private final ZoneKey key;
     private final PartitionLinks links;
     private final BacklogMeter backlog;
+    private final ZoneMemory.Account memory;
     private final Counter refetchCounter;
     private final Queue<CandidateBatch> batches = new ConcurrentLinkedQueue<>();
     private final SubscriptionCommands.Builder feedback = SubscriptionCommands.newBuilder();
 
-    ZoneFeed(ZoneKey key, PartitionLinks links, BacklogMeter backlog, MeterRegistry meters) {
+    ZoneFeed(ZoneKey key, PartitionLinks links, BacklogMeter backlog, ZoneMemory.Account memory, MeterRegistry meters) {
+        this.memory = memory;
         this.backlog = backlog;
         this.key = key;
         this.links = links;
@@ -51,6 +53,9 @@ final class ZoneFeed implements Upstream {
     }
 
     void receiveBatch(CandidateBatch batch) {
+        if (!memory.tryChargeBatch(batch.changes().length)) {
+            return;
+        }
         batches.add(batch);
         backlog.addInput(
                 batch.stream().partition(), batch.kind() == CandidateBatch.Kind.DELTA ? batch.changes().length : 0);
@@ -102,9 +107,12 @@ final class ZoneFeed implements Upstream {
     }
 
     void deliverBatches(ZoneAssembler assembler) {
+        long byteCount = 0;
         for (CandidateBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
             assembler.receiveBatch(batch);
+            byteCount += batch.changes().length;
         }
+        memory.releaseBatches(byteCount);
     }
 
     private void flushFeedback() {

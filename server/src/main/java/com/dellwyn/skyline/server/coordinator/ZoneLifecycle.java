@@ -117,9 +117,9 @@ final class ZoneLifecycle {
         this.threads = threads;
         services = shared.services();
         backlog = new BacklogMeter(services.runtime()::getMonotonicNs);
-        feed = new ZoneFeed(key, shared.links(), backlog, services.meters());
         int partitionCount = services.views().get().getPartitionCount();
         memory = shared.admission().openAccount();
+        feed = new ZoneFeed(key, shared.links(), backlog, memory, services.meters());
         zone = new Zone(
                 ZoneKeys.getTile(key),
                 partitionCount,
@@ -261,6 +261,7 @@ final class ZoneLifecycle {
             return;
         }
         reader = requireNonNull(standby).openReader(queries.listHeldCuts(), threads.tickRequester());
+        memory.reserveLoadingBytes(StandbyRegistry.estimateRestoreBytes(standby));
         services.meters().counter("skyline.zone.takeovers").increment();
         if (next == ZoneState.TAKING_OVER) {
             takeOver(reader);

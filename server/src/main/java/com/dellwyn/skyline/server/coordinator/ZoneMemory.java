@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.server.runtime.HeapCorrection;
+import com.dellwyn.skyline.server.runtime.HeapGenerations;
 import com.dellwyn.skyline.server.runtime.HeapLimits;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,12 +34,20 @@ final class ZoneMemory {
 
     private static final double MAX_QUERY_HEAP_SHARE_IF_FULL = 0.02;
 
+    /** At the transient limit, a zone that grows by less in a tick is not the cause, so it waits for another to fail. */
+    private static final double MAX_EXEMPT_GROWTH_HEAP_SHARE = 0.002;
+
+    /** The same for the batches that wait for a zone's thread. */
+    private static final double MAX_EXEMPT_QUEUE_HEAP_SHARE = 0.01;
+
     private final long heapBytes;
     private final LongSupplier partitionBytes;
     private final LongUnaryOperator uncountedBytes;
+    private final HeapGenerations generations;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong detailBytes = new AtomicLong();
     private final Set<Account> accounts = ConcurrentHashMap.newKeySet();
+    private volatile long standbyBytes;
 
     /** Creates the accounts of a node without partitions. */
     ZoneMemory(long heapBytes) {
@@ -49,8 +58,17 @@ final class ZoneMemory {
         this(heapBytes, partitionBytes, _ -> 0);
     }
 
-    /** {@code uncountedBytes} lowers the limits of loading zones; see {@link HeapCorrection#computeUncountedBytes}. */
     ZoneMemory(long heapBytes, LongSupplier partitionBytes, LongUnaryOperator uncountedBytes) {
+        this(heapBytes, partitionBytes, uncountedBytes, HeapGenerations.UNBOUNDED);
+    }
+
+    /** {@code uncountedBytes} lowers the limits of loading zones; see {@link HeapCorrection#computeUncountedBytes}. */
+    ZoneMemory(
+            long heapBytes,
+            LongSupplier partitionBytes,
+            LongUnaryOperator uncountedBytes,
+            HeapGenerations generations) {
+        this.generations = generations;
         this.uncountedBytes = uncountedBytes;
         this.heapBytes = heapBytes;
         this.partitionBytes = partitionBytes;
@@ -58,6 +76,11 @@ final class ZoneMemory {
 
     long getUsedBytes() {
         return usedBytes.get();
+    }
+
+    /** Standbys are discarded as the zones grow, but not at once, so they count against the transient limit. */
+    void setStandbyBytes(long byteCount) {
+        standbyBytes = byteCount;
     }
 
     /** Returns whether the node is not full with {@code byteCount} more bytes. */
@@ -82,13 +105,17 @@ final class ZoneMemory {
         return heapShare * heapBytes - Math.max((double) partitionBytes.getAsLong(), MIN_OTHER_HEAP_SHARE * heapBytes);
     }
 
+    private boolean exceedsTransientLimit(long totalBytes) {
+        return totalBytes + standbyBytes + partitionBytes.getAsLong() > HeapLimits.MAX_TRANSIENT_SHARE * heapBytes;
+    }
+
     Account openAccount() {
         Account account = new Account();
         accounts.add(account);
         return account;
     }
 
-    /** The usage of one zone. Used on that zone's thread. */
+    /** The usage of one zone. Used on that zone's thread, unless stated. */
     final class Account implements MemoryBudget {
         final DetailBudget details = new DetailBudget(heapBytes, detailBytes);
 
@@ -100,12 +127,55 @@ final class ZoneMemory {
 
         private long expectedBytes;
         private long restartBytes;
+        private long tickStartBytes;
+
+        /** The batches that wait for the zone's thread, which are part of {@code usedBytes} too. Guarded by this account. */
+        private long queuedBytes;
+
+        private boolean isClosed;
+
+        /** What the queue would have held with the first batch that did not fit, or 0. */
+        private volatile long refusedQueueBytes;
 
         /** Charges at least {@code byteCount} bytes, under the limit for loading zones, until {@link #finishLoading}. */
         void startLoading(long byteCount) {
             isLoading = true;
             expectedBytes = byteCount;
             chargeBytes(0);
+        }
+
+        /** Like {@link #reserveBytes} for a zone without usage, but the reservation lasts until {@link #finishLoading}. */
+        void reserveLoadingBytes(long byteCount) {
+            reserveBytes(byteCount);
+            expectedBytes = Math.max(expectedBytes, byteCount);
+        }
+
+        /**
+         * Charges a batch that waits for the zone's thread. Returns false if it must be dropped, and then for all later ones too.
+         * The zone fails at its next report. Thread-safe.
+         */
+        synchronized boolean tryChargeBatch(long byteCount) {
+            if (isClosed || refusedQueueBytes > 0) {
+                return false;
+            }
+            if (byteCount == 0) {
+                return true;
+            }
+            if (queuedBytes + byteCount > MAX_EXEMPT_QUEUE_HEAP_SHARE * heapBytes
+                    && exceedsTransientLimit(getUsedBytes() + byteCount)) {
+                refusedQueueBytes = queuedBytes + byteCount;
+                return false;
+            }
+            queuedBytes += byteCount;
+            usedBytes.addAndGet(byteCount);
+            return true;
+        }
+
+        /** Ends the charges of batches that have left the queue. Thread-safe. */
+        synchronized void releaseBatches(long byteCount) {
+            long releasedBytes = Math.min(byteCount, queuedBytes);
+            queuedBytes -= releasedBytes;
+            usedBytes.addAndGet(-releasedBytes);
         }
 
         void finishLoading() {
@@ -118,6 +188,9 @@ final class ZoneMemory {
             boolean hasGrown = newUsage.getTotalBytes() > usage.getTotalBytes();
             usage = newUsage;
             long totalBytes = chargeBytes(newUsage.getTotalBytes());
+            if (refusedQueueBytes > 0) {
+                throw createFailure(totalBytes, "has no room for %d MB of batches".formatted(refusedQueueBytes >> 20));
+            }
             if (isLoading) {
                 requireWithinLimit(totalBytes + computeUncountedBytes(), HeapLimits.LOADING_SHARE, "loads");
             } else if (totalBytes > computeLimitBytes(HeapLimits.MAX_SHARE)) {
@@ -130,17 +203,41 @@ final class ZoneMemory {
 
         @Override
         public void reserveBytes(long byteCount) {
+            long previousBytes = chargedBytes;
             long totalBytes = chargeBytes(Math.max(chargedBytes, usage.getTotalBytes() + byteCount));
-            if (isLoading) {
-                requireWithinLimit(totalBytes + computeUncountedBytes(), HeapLimits.MAX_SHARE, "loads");
-            } else {
+            try {
+                if (isLoading) {
+                    requireWithinLimit(totalBytes + computeUncountedBytes(), HeapLimits.MAX_SHARE, "loads");
+                }
                 requireWithinTransientLimit(totalBytes);
+            } catch (LimitExceededException e) {
+                // These bytes are never allocated, so they must not make other zones fail until this one is closed.
+                chargeBytes(previousBytes);
+                throw e;
+            }
+        }
+
+        @Override
+        public void reserveArray(long arrayBytes, long otherBytes) {
+            reserveBytes(arrayBytes + otherBytes);
+            long zoneBytes = getUsedBytes() - chargedBytes + usage.getTotalBytes() + otherBytes;
+            if (arrayBytes > MAX_EXEMPT_GROWTH_HEAP_SHARE * heapBytes
+                    && !generations.canAllocateArray(
+                            arrayBytes, zoneBytes + standbyBytes + partitionBytes.getAsLong())) {
+                LimitExceededException failure = createFailure(
+                        zoneBytes + arrayBytes,
+                        "has no contiguous memory for an array of %d MB".formatted(arrayBytes >> 20));
+                // Another attempt can succeed only with more free memory than this one had.
+                restartBytes += isLoading ? Math.max(0, computeLoadableBytes()) + (1 << 20) : 0;
+                chargeBytes(usage.getTotalBytes());
+                throw failure;
             }
         }
 
         /** Releases the reservation, and applies the limits even if only the rest of the node has grown. */
         void finishTick() {
             checkUsage(usage);
+            tickStartBytes = usage.getTotalBytes();
         }
 
         /** Returns why the zone opens no further query, or null if it does. */
@@ -158,7 +255,9 @@ final class ZoneMemory {
             return restartBytes;
         }
 
-        void close() {
+        synchronized void close() {
+            isClosed = true;
+            releaseBatches(queuedBytes);
             accounts.remove(this);
             details.releaseCharges();
             finishLoading();
@@ -185,7 +284,8 @@ final class ZoneMemory {
         }
 
         private void requireWithinTransientLimit(long totalBytes) {
-            if (totalBytes + partitionBytes.getAsLong() > HeapLimits.MAX_TRANSIENT_SHARE * heapBytes) {
+            if (chargedBytes - tickStartBytes > MAX_EXEMPT_GROWTH_HEAP_SHARE * heapBytes
+                    && exceedsTransientLimit(totalBytes)) {
                 throw createFailure(totalBytes, "grows");
             }
         }
@@ -197,11 +297,12 @@ final class ZoneMemory {
         }
 
         private LimitExceededException createFailure(long totalBytes, String predicate) {
-            restartBytes = isLoading ? chargedBytes : usage.truckBytes();
+            restartBytes = isLoading ? chargedBytes + refusedQueueBytes : usage.truckBytes();
             return new LimitExceededException(
-                    "the zones need %d MB and the partitions %d MB of a heap of %d MB, and this zone %s: %s"
+                    "the zones need %d MB, the standbys %d MB and the partitions %d MB of a heap of %d MB, and this zone %s: %s"
                             .formatted(
                                     totalBytes >> 20,
+                                    standbyBytes >> 20,
                                     partitionBytes.getAsLong() >> 20,
                                     heapBytes >> 20,
                                     predicate,

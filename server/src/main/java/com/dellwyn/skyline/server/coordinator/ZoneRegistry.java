@@ -101,6 +101,7 @@ final class ZoneRegistry {
 
     /** Starts the zones that control is warming, and stops those that failed or are no longer needed. */
     synchronized void reconcile(ClusterView view) {
+        shared.admission().setStandbyBytes(shared.standbys().estimateBytes());
         view.getWarmingZones(services.nodeId()).forEach(key -> releaseZone(acquireZone(key)));
         if (isShortOfMemory(view)) {
             evictIdleZones();

@@ -37,6 +37,10 @@ public interface NodeRuntime {
         return Runtime.getRuntime().maxMemory();
     }
 
+    default HeapGenerations getHeapGenerations() {
+        return HeapGenerations.UNBOUNDED;
+    }
+
     /** Returns how many collections have compacted the whole heap. */
     default long getFullCollectionCount() {
         return 0;

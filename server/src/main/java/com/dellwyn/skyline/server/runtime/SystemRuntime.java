@@ -62,6 +62,11 @@ public final class SystemRuntime implements NodeRuntime {
     }
 
     @Override
+    public HeapGenerations getHeapGenerations() {
+        return HeapGenerations.readGenerations();
+    }
+
+    @Override
     public long getFullCollectionCount() {
         return FullCollections.getCount();
     }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.engine.zone.MemoryBudget.Usage;
+import com.dellwyn.skyline.server.runtime.HeapGenerations;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ZoneMemoryTest {
     private static final long MB = 1 << 20;
@@ -102,6 +105,106 @@ class ZoneMemoryTest {
         large.finishTick();
         assertThat(memory.getUsedBytes()).isEqualTo(600 * MB);
         assertThatThrownBy(() -> large.reserveBytes(400 * MB)).hasMessageContaining("this zone grows");
+    }
+
+    @Test
+    void refusedReservationFailsNoOtherZone() {
+        large.checkUsage(new Usage(500 * MB, 0, 0));
+        small.checkUsage(new Usage(100 * MB, 0, 0));
+        assertThatThrownBy(() -> large.reserveBytes(400 * MB)).hasMessageContaining("this zone grows");
+
+        small.reserveBytes(50 * MB);
+
+        assertThat(memory.getUsedBytes()).isEqualTo(650 * MB);
+    }
+
+    @Test
+    void zoneThatHardlyGrowsOutlastsTheFailureOfTheLargest() {
+        small.checkUsage(new Usage(100 * MB, 0, 0));
+        small.finishTick();
+        assertThatThrownBy(() -> large.checkUsage(new Usage(400 * MB, 0, 460 * MB)))
+                .hasMessageContaining("this zone is the largest");
+
+        small.reserveBytes(MB);
+        small.checkUsage(new Usage(100 * MB, 0, MB));
+
+        assertThatThrownBy(() -> small.checkUsage(new Usage(100 * MB, 0, 3 * MB)))
+                .hasMessageContaining("this zone grows");
+    }
+
+    @Test
+    void successorsReserveTheirTablesUntilTheirFirstCuts() {
+        large.startLoading(4 * MB);
+        small.startLoading(4 * MB);
+        large.reserveLoadingBytes(400 * MB);
+        large.finishTick();
+
+        assertThatThrownBy(() -> small.reserveLoadingBytes(400 * MB)).hasMessageContaining("this zone loads");
+        large.finishTick();
+        assertThat(small.getRestartBytes()).isEqualTo(400 * MB);
+    }
+
+    @Test
+    void loadingZoneGetsNoMemoryThatStandbysStillUse() {
+        ZoneMemory shared = new ZoneMemory(1_000 * MB, () -> 200 * MB);
+        ZoneMemory.Account zone = shared.openAccount();
+        shared.setStandbyBytes(200 * MB);
+        zone.startLoading(4 * MB);
+
+        assertThatThrownBy(() -> zone.reserveBytes(600 * MB)).hasMessageContaining("the standbys 200 MB");
+        zone.close();
+        assertThat(zone.getRestartBytes())
+                .as("the next attempt, whose charge makes the node discard the standbys")
+                .isEqualTo(600 * MB)
+                .isLessThanOrEqualTo(shared.computeLoadableBytes());
+    }
+
+    @Test
+    void queuedBatchesCountUntilTheyAreReleased() {
+        assertThat(large.tryChargeBatch(600 * MB)).isTrue();
+        assertThat(memory.hasCapacity(0)).isFalse();
+
+        large.releaseBatches(500 * MB);
+        assertThat(memory.getUsedBytes()).isEqualTo(100 * MB);
+
+        large.close();
+        large.releaseBatches(100 * MB);
+        assertThat(large.tryChargeBatch(MB)).isFalse();
+        assertThat(memory.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void zoneThatDropsABatchTakesNoLaterOneAndFails() {
+        assertThat(large.tryChargeBatch(950 * MB)).isTrue();
+        assertThat(large.tryChargeBatch(MB)).isFalse();
+        assertThat(small.tryChargeBatch(MB)).isTrue();
+        large.releaseBatches(950 * MB);
+
+        assertThat(large.tryChargeBatch(0)).isFalse();
+        assertThatThrownBy(large::finishTick).hasMessageContaining("no room for 951 MB of batches");
+        small.finishTick();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "300, 250, true",
+        "300, 290, false",
+        "200, 380, true",
+        "500, 180, true",
+        "600, 120, false",
+        "600, 110, true"
+    })
+    void arrayMustFitInOneGeneration(long usedMb, long arrayMb, boolean fits) {
+        ZoneMemory serial = new ZoneMemory(1_000 * MB, () -> 110 * MB, _ -> 0, new HeapGenerations(690 * MB, 250 * MB));
+        ZoneMemory.Account zone = serial.openAccount();
+        zone.checkUsage(new Usage(usedMb * MB, 0, 0));
+
+        if (fits) {
+            zone.reserveArray(arrayMb * MB, 0);
+        } else {
+            assertThatThrownBy(() -> zone.reserveArray(arrayMb * MB, 0)).hasMessageContaining("no contiguous memory");
+        }
+        assertThat(serial.getUsedBytes()).isEqualTo((usedMb + (fits ? arrayMb : 0)) * MB);
     }
 
     @Test

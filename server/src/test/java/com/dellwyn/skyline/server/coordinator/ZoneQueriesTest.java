@@ -39,6 +39,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ZoneQueriesTest {
     private static final int QUERY_COUNT = 200;
@@ -130,9 +132,10 @@ class ZoneQueriesTest {
         assertThat(results).allMatch(CompletableFuture::isDone);
     }
 
-    @Test
-    void snapshotCountsAgainstTheHeapBeforeTheFirstCut() {
-        Zone loading = createZone(new ZoneMemory(4 << 20).openAccount(), 2);
+    @ParameterizedTest
+    @CsvSource({"4096, this zone grows, 0", "4200, this zone is the largest, 10000"})
+    void snapshotCountsAgainstTheHeapBeforeTheFirstCut(long heapKb, String expectedMessage, int decodedCount) {
+        Zone loading = createZone(new ZoneMemory(heapKb << 10).openAccount(), 2);
         SlotChanges changes = new SlotChanges();
         for (int slot = 0; slot < 10_000; slot++) {
             byte[] record = TruckRecord.allocate(
@@ -156,7 +159,8 @@ class ZoneQueriesTest {
                 .receiveBatch(new CandidateBatch(
                         new StreamId(0, 1, 1), CandidateBatch.Kind.SNAPSHOT, 0, 0, Map.of(), changes.drain()));
 
-        assertThatThrownBy(loading::advanceCut).hasMessageContaining("this zone is the largest");
+        assertThatThrownBy(loading::advanceCut).hasMessageContaining(expectedMessage);
+        assertThat(loading.getAssembler().getCandidateCount()).isEqualTo(decodedCount);
         assertThat(loading.isConsistent()).isFalse();
     }
 

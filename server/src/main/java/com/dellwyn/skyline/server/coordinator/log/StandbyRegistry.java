@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.coordinator.log;
 
+import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLogEnd;
@@ -52,6 +53,17 @@ public final class StandbyRegistry extends ZoneLogGrpc.ZoneLogImplBase {
         return standbys.stream()
                 .filter(standby -> standby.hasCheckpoint() && !standby.hasEnded())
                 .count();
+    }
+
+    /** Returns the heap usage of all standbys. */
+    public long estimateBytes() {
+        return standbys.stream().mapToLong(Standby::estimateBytes).sum();
+    }
+
+    /** Returns what a zone needs to copy and restore the table and the tail of {@code source}, which has an open reader. */
+    public static long estimateRestoreBytes(Standby source) {
+        long tailBytes = source.getTailBytes();
+        return Zone.estimateRestoreBytes(source.getTruckCount(), source.estimateBytes() - tailBytes) + tailBytes;
     }
 
     /** Returns the most trucks that the failure of one other coordinator would bring here. */
@@ -107,7 +119,7 @@ public final class StandbyRegistry extends ZoneLogGrpc.ZoneLogImplBase {
 
     /** A standby whose stream has ended is about to be taken over, so it stays. */
     private void evictLargestIfOversized() {
-        long byteCount = standbys.stream().mapToLong(Standby::estimateBytes).sum();
+        long byteCount = estimateBytes();
         standbys.stream()
                 .filter(standby -> !standby.hasEnded())
                 .max(Comparator.comparingLong(Standby::estimateBytes))
@@ -131,8 +143,7 @@ public final class StandbyRegistry extends ZoneLogGrpc.ZoneLogImplBase {
     }
 
     private synchronized boolean tryAdd(Standby standby) {
-        long byteCount = standby.estimateBytes()
-                + standbys.stream().mapToLong(Standby::estimateBytes).sum();
+        long byteCount = standby.estimateBytes() + estimateBytes();
         return admission.admitsStandby(standby.getKey(), byteCount) && standbys.add(standby);
     }
 

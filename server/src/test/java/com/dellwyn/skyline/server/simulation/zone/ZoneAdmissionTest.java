@@ -36,7 +36,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node whose heap has room for the zones of two of three equipment names. A query's key is the index of its name. */
 final class ZoneAdmissionTest {
@@ -133,9 +132,6 @@ final class ZoneAdmissionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a successor copies and restores its predecessor's table before it reserves memory for it",
-            withExceptions = AssertionError.class)
     void successorDoesNotRestoreATableThatDoesNotFit() {
         view = new StateView(view.getState().toBuilder()
                 .addMembers(Member.newBuilder().setNodeId(2).addRoles(Roles.COORDINATOR))
@@ -161,6 +157,7 @@ final class ZoneAdmissionTest {
         assertThat(successor.meters.counter("skyline.zone.takeovers").count())
                 .as("restores of a table with %d trucks in a heap of 10 MB", NAME_COUNT * TRUCKS_PER_NAME)
                 .isZero();
+        assertThat(successor.coordinator.getLoads()).singleElement().matches(ZoneLoad::getLacksMemory);
     }
 
     private void sendCommand(QueryCommand.Builder command) {
