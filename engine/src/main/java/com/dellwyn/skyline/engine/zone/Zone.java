@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * that keeps the answers exact at the cut of the last applied entry. Not thread-safe.
  */
 public final class Zone {
+    /** A batch, the arrays of its trucks and their entries in the assembler's tables. */
+    public static final long PEAK_BYTES_PER_BATCH_BYTE = 4;
+
     /** The assembler's tables of ids, origins, digests and filters. MemoryUsageTest compares it with their arrays. */
     private static final long ASSEMBLER_BYTES_PER_SLOT = 80;
 
@@ -29,9 +32,6 @@ public final class Zone {
 
     /** An entry's header and padding for each truck, and its columns. */
     private static final long ENTRY_BYTES_PER_TRUCK = 32;
-
-    /** The arrays of a batch's trucks, and their entries in the assembler's tables. */
-    private static final long DECODED_BYTES_PER_BATCH_BYTE = 3;
 
     private final ZoneAssembler assembler;
     private final Tile tile;
@@ -73,7 +73,8 @@ public final class Zone {
         trucks.current.setAllocationListener(this::reserveStoreArray);
         assembler.setBatchListener(byteCount -> {
             reportLoadingUsage();
-            addReservation(DECODED_BYTES_PER_BATCH_BYTE * byteCount);
+            // The report includes the batch itself.
+            addReservation((PEAK_BYTES_PER_BATCH_BYTE - 1) * byteCount);
         });
     }
 

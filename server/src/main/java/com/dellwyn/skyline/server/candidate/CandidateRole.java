@@ -230,9 +230,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
             for (StreamInventory inventory : commands.getInventoriesList()) {
                 Leadership leadership = leaderships.get(inventory.getPartition());
                 if (leadership != null && leadership.getTerm() == inventory.getTerm()) {
-                    leadership.submit(source -> source.applyInventory(
-                            new Subscription(sender, inventory.getSubscription()),
-                            inventory.getEntries().toByteArray()));
+                    leadership.submitInventory(new Subscription(sender, inventory.getSubscription()), inventory);
                 }
             }
         }

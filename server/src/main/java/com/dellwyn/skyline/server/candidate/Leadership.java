@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.model.EngineTicks;
 import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.proto.SealedBatches;
+import com.dellwyn.skyline.server.proto.StreamInventory;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
@@ -15,6 +16,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -51,6 +53,10 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private final CandidateMemory.Account memory;
     private final Queue<Consumer<CandidateSource<Subscription>>> tasks = new ConcurrentLinkedQueue<>();
     private final Map<BoundedSender<SealedBatches>, SealedBatches.Builder> messages = new LinkedHashMap<>();
+
+    /** Of the inventories of the current tick. */
+    private final Map<Subscription, Long> maxSnapshotBytes = new HashMap<>();
+
     private final Counter shippedCounter;
     private final Counter filteredCounter;
     private final Timer tickTimer;
@@ -132,6 +138,15 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         }
     }
 
+    void submitInventory(Subscription subscription, StreamInventory inventory) {
+        submit(_ -> {
+            if (inventory.getMaxSnapshotBytes() > 0) {
+                maxSnapshotBytes.put(subscription, inventory.getMaxSnapshotBytes());
+            }
+            source.applyInventory(subscription, inventory.getEntries().toByteArray());
+        });
+    }
+
     @Override
     public void onBatch(
             Subscription subscription,
@@ -146,7 +161,10 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
                         .setPartition(partition)
                         .setTerm(term)
                         .setSequence(sequence));
-        if (kind != Kind.DELTA || changes.length > 0 || generation > 0 || !dependencies.isEmpty()) {
+        if (kind == Kind.SNAPSHOT && changes.length > maxSnapshotBytes.getOrDefault(subscription, Long.MAX_VALUE)) {
+            message.addBatches(
+                    ZoneBatch.newBuilder().setSubscription(subscription.id()).setOmittedBytes(changes.length));
+        } else if (kind != Kind.DELTA || changes.length > 0 || generation > 0 || !dependencies.isEmpty()) {
             ZoneBatch.Builder batch = ZoneBatch.newBuilder()
                     .setSubscription(subscription.id())
                     .setGeneration(generation)
@@ -176,6 +194,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
             tasks.remove().accept(source);
         }
         source.sealBatches();
+        maxSnapshotBytes.clear();
         memory.setUsedBytes(source.countBytes());
         backlog.finishInput();
         hasSealed = true;

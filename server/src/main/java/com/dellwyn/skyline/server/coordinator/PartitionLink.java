@@ -118,6 +118,10 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
         sealed.getBatchesList().forEach(batch -> batches.put(batch.getSubscription(), batch));
         zones.forEach((id, zone) -> {
             ZoneBatch batch = batches.getOrDefault(id, ZoneBatch.getDefaultInstance());
+            if (batch.getOmittedBytes() > 0) {
+                zone.onSnapshotOmitted(batch.getOmittedBytes());
+                return;
+            }
             zone.receiveBatch(new CandidateBatch(
                     new StreamId(sealed.getPartition(), sealed.getTerm(), id),
                     getKind(batch),

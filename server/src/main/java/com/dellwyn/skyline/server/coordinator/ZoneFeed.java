@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.proto.FilterDifference;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Connects one zone's assembler to the partitions. Only {@link #receiveBatch} is thread-safe. */
+/** Connects one zone's assembler to the partitions. Only {@link #receiveBatch} and {@link #onSnapshotOmitted} are thread-safe. */
 final class ZoneFeed implements Upstream {
     private static final Logger LOG = LoggerFactory.getLogger(ZoneFeed.class);
 
@@ -61,6 +62,10 @@ final class ZoneFeed implements Upstream {
                 batch.stream().partition(), batch.kind() == CandidateBatch.Kind.DELTA ? batch.changes().length : 0);
     }
 
+    void onSnapshotOmitted(long byteCount) {
+        memory.refuseBatches(Zone.PEAK_BYTES_PER_BATCH_BYTE * byteCount);
+    }
+
     /** Sends the feedback before the entry is evaluated, so that the partitions' next batches answer it. */
     @Nullable
     ZoneLogEntry assembleCut(ZoneAssembler assembler) {
@@ -98,6 +103,7 @@ final class ZoneFeed implements Upstream {
                 .setSubscription(stream.subscription())
                 .setPartition(stream.partition())
                 .setTerm(stream.term())
+                .setMaxSnapshotBytes(memory.computeMaxBatchBytes())
                 .setEntries(UnsafeByteOperations.unsafeWrap(inventory)));
     }
 

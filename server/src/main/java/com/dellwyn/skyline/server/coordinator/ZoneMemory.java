@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.zone.MemoryBudget;
+import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.runtime.HeapCorrection;
 import com.dellwyn.skyline.server.runtime.HeapGenerations;
 import com.dellwyn.skyline.server.runtime.HeapLimits;
@@ -123,7 +124,7 @@ final class ZoneMemory {
         private volatile boolean isLoading;
 
         /** This account's part of {@code usedBytes}: the usage with its reservation, and at least {@code expectedBytes}. */
-        private long chargedBytes;
+        private volatile long chargedBytes;
 
         private long expectedBytes;
         private long restartBytes;
@@ -134,7 +135,7 @@ final class ZoneMemory {
 
         private boolean isClosed;
 
-        /** What the queue would have held with the first batch that did not fit, or 0. */
+        /** What the batches would have taken with the first one that did not fit, or 0. */
         private volatile long refusedQueueBytes;
 
         /** Charges at least {@code byteCount} bytes, under the limit for loading zones, until {@link #finishLoading}. */
@@ -163,12 +164,24 @@ final class ZoneMemory {
             }
             if (queuedBytes + byteCount > MAX_EXEMPT_QUEUE_HEAP_SHARE * heapBytes
                     && exceedsTransientLimit(getUsedBytes() + byteCount)) {
-                refusedQueueBytes = queuedBytes + byteCount;
+                refuseBatches(byteCount);
                 return false;
             }
             queuedBytes += byteCount;
             usedBytes.addAndGet(byteCount);
             return true;
+        }
+
+        /** Drops all later batches, because one that needs {@code byteCount} bytes is missing. Thread-safe. */
+        synchronized void refuseBatches(long byteCount) {
+            refusedQueueBytes = Math.max(refusedQueueBytes, queuedBytes + byteCount);
+        }
+
+        /** Returns the length beyond which a batch could not be decoded now. Receiving a far longer one would end the node. Thread-safe. */
+        long computeMaxBatchBytes() {
+            long otherBytes = getUsedBytes() - chargedBytes + usage.getTotalBytes() + partitionBytes.getAsLong();
+            double freeBytes = HeapLimits.MAX_TRANSIENT_SHARE * heapBytes - otherBytes;
+            return (long) Math.max(MAX_EXEMPT_QUEUE_HEAP_SHARE * heapBytes, freeBytes / Zone.PEAK_BYTES_PER_BATCH_BYTE);
         }
 
         /** Ends the charges of batches that have left the queue. Thread-safe. */
@@ -297,7 +310,8 @@ final class ZoneMemory {
         }
 
         private LimitExceededException createFailure(long totalBytes, String predicate) {
-            restartBytes = isLoading ? chargedBytes + refusedQueueBytes : usage.truckBytes();
+            restartBytes =
+                    isLoading ? Math.max(chargedBytes, usage.getTotalBytes() + refusedQueueBytes) : usage.truckBytes();
             return new LimitExceededException(
                     "the zones need %d MB, the standbys %d MB and the partitions %d MB of a heap of %d MB, and this zone %s: %s"
                             .formatted(

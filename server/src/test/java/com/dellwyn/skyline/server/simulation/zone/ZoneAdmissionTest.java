@@ -18,6 +18,7 @@ import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
@@ -32,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -158,6 +160,45 @@ final class ZoneAdmissionTest {
                 .as("restores of a table with %d trucks in a heap of 10 MB", NAME_COUNT * TRUCKS_PER_NAME)
                 .isZero();
         assertThat(successor.coordinator.getLoads()).singleElement().matches(ZoneLoad::getLacksMemory);
+    }
+
+    @Test
+    void snapshotThatDoesNotFitIsNotSent() {
+        int heapBytes = 8 << 20;
+        SplittableRandom random = new SplittableRandom(1);
+        byte[][] records = IntStream.range(0, 40_000)
+                .mapToObj(slot -> createRecord(slot, random))
+                .toArray(byte[][]::new);
+        IntStream.range(0, 2)
+                .forEach(key -> sendCommand(QueryCommand.newBuilder().setCloseQueryKey(key)));
+        view = new StateView(view.getState().toBuilder()
+                .addMembers(Member.newBuilder().setNodeId(2).addRoles(Roles.COORDINATOR))
+                .clearZones()
+                .addAllZones(KdTree.create(tile -> new Leaf(tile, List.of(2))).encode())
+                .build());
+        var _ = startNode(2, heapBytes);
+        simulation.runFor(Duration.ofSeconds(6));
+        node.candidates.onLeadershipAcquired(0, 2, 0, records, Map.of(), () -> {});
+        AtomicInteger maxMessageBytes = new AtomicInteger();
+        network.setResponseFilter(message -> {
+            if (message instanceof SealedBatches batches) {
+                maxMessageBytes.accumulateAndGet(batches.getSerializedSize(), Math::max);
+            }
+            return message;
+        });
+        OpenQuery.Builder opening = createOpening(0);
+        opening.getZoneBuilder().clearEquipment();
+        Recorder client = new Recorder();
+
+        GatewayModel.startCall(network.createChannels(new SimulatedProcess(simulation, 4)), 2, client)
+                .sendMessage(QueryCommands.newBuilder()
+                        .addCommands(QueryCommand.newBuilder().setOpen(opening))
+                        .build());
+        simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(client.lastDeltas)
+                .hasEntrySatisfying(0L, delta -> assertThat(delta.getRefusal()).contains("heap of 8 MB"));
+        assertThat(maxMessageBytes).hasValueBetween(1, heapBytes / 4);
     }
 
     private void sendCommand(QueryCommand.Builder command) {
