@@ -16,7 +16,21 @@ The empty side refused writes, and its `status` advised a forced recovery. If th
 **Failed attempt.** Counting every partition of a restored state as existing did not help alone, because the founders take the view from the gateway before control restores it.
 
 **What remains.** Founders that also lose `node-ID.peers` read the same bytes and receive the same messages as after a loss of every control disk, from which they must restore the view. So the second control group cannot be prevented.
-It acknowledges no update, whatever the view's age. Dissolving it later was not tried: the current control leader would have to ask its down members for their views.
+It acknowledges no update, whatever the view's age.
+
+**Failed attempt to dissolve it.** The nodes of the running group already ask their seeds for 60 s after a start. In the attempt, one with a confirmed view sent that to a seed whose state was a restore of an ancestor, in which no partition had worked.
+The second group's leader then redirected all reports to that node. The running group merged the higher version, and the founders deleted their control replicas as after a move. In the simulation:
+
+| case | result |
+| --- | --- |
+| Nothing else happens. | One control group, on 8 of 8 seeds. |
+| A current control node is down for 40 s. | The same. |
+| A current control node is drained meanwhile. | On 5 of 8 seeds, the two control logs mixed: a founder's Raft replica failed with `prev entry index: 41`. |
+| The same, while two founders are paused. | The same on 6 of 8 seeds. |
+
+Both groups have one group id and the same initial members, and the running group can add a founder while the second one still exists. That is worse than the bug, so the attempt was discarded.
+A safe version needs every voter of the second group to delete its replica before any joins, also across restarts, or an id of the group's creation in each Raft message. Neither was built.
+No version can help once the running nodes' `seeds` and members include no node of the second group, because neither side then has an address of the other.
 
 **Cost.** A founder whose file names a node that has since left waits for it, if all control disks are lost too. Its log names the `--force-recovery-without` that ends this. If control loses all disks in a new cluster's first second,
 partitions without a log need a forced recovery. An empty node that gets a view of 0.2.0 or earlier from a peer opens its partitions only once control has a leader.
