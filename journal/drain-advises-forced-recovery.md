@@ -10,4 +10,4 @@
 
 **Cost.** If a replica awaits both a lost and a running node, the advice appears only once the running one has answered.
 
-**Test.** `GroupProblemsTest.forcedRecoveryIsAdvisedOnlyWithoutALeaderAndForASilentNode`.
+**Test.** `GroupProblemsTest.forcedRecoveryIsAdvisedOnlyWithoutALeaderAndForASilentNode`. With the condition temporarily removed, its two cases that expect no advice failed.

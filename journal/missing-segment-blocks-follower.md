@@ -7,7 +7,7 @@
 **Cause.** `ReplicaLink.sendAppend` took every missing file for a compaction, and offered the last snapshot, which ended before the missing entries.
 
 **Fix.** A missing file counts as a compaction only if the snapshot covers the first entry to send. Otherwise the leader takes a new snapshot, as for a corrupt segment.
-`status` still names no problem for a replica that stays a learner for another reason.
+`status` names a replica that [stays a learner](status-hides-stalled-replicas.md) for another reason.
 
 **Cost.** One snapshot after such a loss.
 

@@ -354,6 +354,7 @@ public final class ControlAgent implements AutoCloseable {
                 .setMember(member)
                 .setClusterId(state.getClusterId())
                 .setStateVersion(state.getVersion())
+                .setPartitionCount(state.getVersion() == 0 ? views.get().getPartitionCount() : 0)
                 .setProcessId(identity.getProcessId())
                 .setIdentity(identity)
                 .addAllLostNodeIds(lostNodeIds)

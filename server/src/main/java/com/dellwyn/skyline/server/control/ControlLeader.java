@@ -90,7 +90,10 @@ final class ControlLeader {
         if (report.getChecksHistory()) {
             return createHistoryVerdict(report, state).build();
         }
-        Optional<String> supersededReason = ProcessFence.findSupersededReason(report.getIdentity(), state);
+        Optional<String> supersededReason = ProcessFence.findSupersededReason(report.getIdentity(), state)
+                .or(() -> state.getVersion() == 0 || report.getPartitionCount() == 0
+                        ? Optional.empty()
+                        : ViewStore.findPartitionMismatch(report.getPartitionCount(), state));
         if (supersededReason.isPresent()) {
             return ReportResponse.newBuilder()
                     .setSupersededReason(supersededReason.get())

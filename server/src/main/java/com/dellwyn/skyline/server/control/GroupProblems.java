@@ -93,6 +93,19 @@ final class GroupProblems {
                                     formatNodes(awaitedIds),
                                     nodeId,
                                     Joiner.on(',').join(awaitedIds)));
+        } else if (replica.getStalled()
+                && !FailedReplicas.isReplicaDown(member, replica.getGroupId())
+                && observation.findLeader(replica.getGroupId()).isPresent()) {
+            addProblem(
+                    replica.getGroupId(),
+                    "A replica of node %d has not become a voter within %d minutes. Check its link to the leader, and the logs of both nodes."
+                            .formatted(nodeId, LocalReplicas.CATCH_UP_TIMEOUT.toMinutes()));
+        }
+        if (!replica.getSnapshotFailure().isEmpty() && !FailedReplicas.isReplicaDown(member, replica.getGroupId())) {
+            addProblem(
+                    replica.getGroupId(),
+                    "The log of node %d grows, because it cannot store a snapshot: %s. Free or repair its disk."
+                            .formatted(nodeId, replica.getSnapshotFailure()));
         }
     }
 

@@ -21,6 +21,7 @@ import io.grpc.BindableService;
 import io.grpc.Status;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -42,6 +43,9 @@ import org.slf4j.LoggerFactory;
 final class LocalReplicas {
     private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
 
+    /** Well above the time that the copy of a large partition takes. */
+    static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
+
     private final int nodeId;
     private final LocalRoles roles;
     private final ControlService controlService;
@@ -55,6 +59,9 @@ final class LocalReplicas {
 
     /** By partition, why this node cannot open a replica. It outlasts the assignment, which control would otherwise repeat. */
     private final Map<Integer, String> openFailures = new ConcurrentSkipListMap<>();
+
+    /** By group, since when the placement has had this node as a voter while its replica was not a caught-up one. */
+    private final Map<Integer, Long> catchUpStartsMs = new HashMap<>();
 
     /** The membership change or leadership transfer in progress, by group. */
     private final Map<Integer, CompletableFuture<?>> operations = new HashMap<>();
@@ -233,6 +240,7 @@ final class LocalReplicas {
         replicas.remove(groupId);
         unopenedGroupIds.remove(groupId);
         operations.remove(groupId);
+        catchUpStartsMs.remove(groupId);
         removalChecks.remove(groupId);
     }
 
@@ -294,6 +302,8 @@ final class LocalReplicas {
                 .addAllDamagedNodeIds(replica.getDamagedNodeIds())
                 .setAbandoned(replica.isAbandoned())
                 .setUnconfirmed(unconfirmedGroupIds.contains(groupId))
+                .setSnapshotFailure(Objects.requireNonNullElse(replica.getSnapshotFailure(), ""))
+                .setStalled(checkStalled(view.getPlacement(groupId), replica))
                 .addAllMemberNodeIds(
                         isIdleLeader(groupId, replica) && !needsLeavingReplica(groupId, replica)
                                 ? replica.getMemberNodeIds()
@@ -315,6 +325,18 @@ final class LocalReplicas {
         return group.getSuspendedNodeIdsCount() > 0
                 && !removedIds.isEmpty()
                 && !removedIds.equals(Set.copyOf(silentIds));
+    }
+
+    /** A wait for other nodes is a problem of its own, and does not count. */
+    private boolean checkStalled(GroupPlacement group, Replica<?> replica) {
+        if (!StateView.getVoterNodeIds(group).contains(nodeId)
+                || !replica.getAwaitedNodeIds().isEmpty()
+                || (replica.isCaughtUp() && replica.getMemberNodeIds().contains(nodeId))) {
+            catchUpStartsMs.remove(group.getGroupId());
+            return false;
+        }
+        long nowMs = runtime.getMonotonicMs();
+        return nowMs - catchUpStartsMs.computeIfAbsent(group.getGroupId(), _ -> nowMs) >= CATCH_UP_TIMEOUT.toMillis();
     }
 
     private boolean isVoterChangeDue(StateView view, GroupPlacement group, Replica<?> replica) {

@@ -165,16 +165,23 @@ public final class ViewStore implements Supplier<ClusterView> {
         binding.bindTo(clusterId);
     }
 
+    /** Returns why a node that is configured with {@code partitionCount} cannot follow {@code state}, or empty. */
+    static Optional<String> findPartitionMismatch(int partitionCount, ClusterState state) {
+        return partitionCount == state.getPartitionsCount()
+                ? Optional.empty()
+                : Optional.of("partition_count is %d, but the cluster was created with %d"
+                        .formatted(partitionCount, state.getPartitionsCount()));
+    }
+
     void publishState(ClusterState state) {
         if (state.getFormatVersion() != Planner.FORMAT_VERSION) {
             throw new ClusterMismatchException(
                     "The cluster state has format version %d, but this program reads version %d"
                             .formatted(state.getFormatVersion(), Planner.FORMAT_VERSION));
         }
-        if (state.getPartitionsCount() != view.getPartitionCount()) {
-            throw new ClusterMismatchException("partition_count is %d, but the cluster was created with %d"
-                    .formatted(view.getPartitionCount(), state.getPartitionsCount()));
-        }
+        findPartitionMismatch(view.getPartitionCount(), state).ifPresent(reason -> {
+            throw new ClusterMismatchException(reason);
+        });
         bindCluster(state.getClusterId());
         view = new StateView(state);
         // A node that was suspended does not find its removal in its own log.

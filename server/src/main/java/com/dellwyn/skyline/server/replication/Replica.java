@@ -35,6 +35,10 @@ public interface Replica<R> {
     @Nullable
     String getFailure();
 
+    /** Returns why this replica cannot store a snapshot of its own, or null. It works meanwhile, but its log grows. */
+    @Nullable
+    String getSnapshotFailure();
+
     /** A replica votes without its history, but counts as a copy only with it. Only a leader knows the status of another {@code nodeId} than its own. */
     HistoryStatus getHistoryStatus(int nodeId);
 

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,21 @@ final class ClusterGrowthTest {
             operator.waitUntilReady(List.of(1, 2, 3, 4, 5));
             operator.waitUntil("three replicas", () -> operator.cluster.findPendingWork() == null);
             assertThat(operator.exportFleet(4)).hasSameElementsAs(fleet);
+        });
+    }
+
+    @Test
+    void nodeWithAnotherPartitionCountExitsWithoutJoining() {
+        OperatedCluster.runSeeds(3, operator -> {
+            operator.cluster.start();
+            operator.cluster.editSettings(settings -> settings.setPartitionCount(5));
+            CompletableFuture<String> exit = operator.cluster.expectExit(4);
+
+            operator.startNodes(List.of(4));
+            operator.runFor(3);
+
+            assertThat(exit.getNow("")).contains("partition_count is 5, but the cluster was created with 2");
+            assertThat(operator.cluster.getLatestView().findMember(4)).isEmpty();
         });
     }
 

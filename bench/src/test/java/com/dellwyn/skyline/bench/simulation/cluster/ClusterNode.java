@@ -59,7 +59,10 @@ final class ClusterNode {
         this.network = network;
         process = machine.getProcess();
         process.getCpu().configure(settings.coreCount(), settings.cpuCostFactor());
-        views = new ViewStore(config.getDataDirectory(), config.getNodeId(), settings.partitionCount());
+        views = new ViewStore(
+                config.getDataDirectory(),
+                config.getNodeId(),
+                config.getSettings().getPartitionCount());
         ControlOptions options = config.toControlOptions();
         ProcessFence fence = new ProcessFence(options, views, process.createUniqueId());
         environment = new NodeEnvironment(

@@ -179,6 +179,13 @@ final class OperatedCluster {
         return fleet;
     }
 
+    /** Updates every truck so often that each partition takes snapshots, and a new replica needs one. */
+    void storeFleetUntilSnapshots(int gatewayId) {
+        for (int round = 0; round < 3 * cluster.settings.snapshotIntervalEntries(); round++) {
+            storeFleet(gatewayId);
+        }
+    }
+
     List<Update> exportFleet(int gatewayId) {
         List<List<Update>> exports = new ArrayList<>();
         waitUntil("an export", () -> {

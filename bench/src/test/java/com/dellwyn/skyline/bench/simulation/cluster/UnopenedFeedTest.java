@@ -17,9 +17,6 @@ import org.junit.jupiter.api.Test;
 
 /** A node that cannot create the files of a partition. */
 final class UnopenedFeedTest {
-    /** After this many updates of the fleet, a new replica needs a snapshot. */
-    private static final int SNAPSHOT_ROUND_COUNT = 100;
-
     @Test
     void nodeReportsTheCauseAndRejoinsAfterTheRepair() {
         SeedRunner.runSeed(1, simulation -> {
@@ -89,9 +86,7 @@ final class UnopenedFeedTest {
         SeedRunner.runSeed(1, simulation -> {
             OperatedCluster operator = new OperatedCluster(simulation, 3);
             operator.cluster.start();
-            for (int round = 0; round < SNAPSHOT_ROUND_COUNT; round++) {
-                operator.storeFleet(1);
-            }
+            operator.storeFleetUntilSnapshots(1);
             operator.startNodes(List.of(4));
             Path directory = operator.getMachine(4).getDisk().getDirectory().resolve("raft/snapshots");
             operator.waitUntil("the snapshot directory", () -> Files.exists(directory));

@@ -150,6 +150,12 @@ public final class RaftReplica<R> implements Replica<R> {
     }
 
     @Override
+    public @Nullable String getSnapshotFailure() {
+        RaftGroup current = group;
+        return current == null ? null : current.getSnapshotter().getWriteFailure();
+    }
+
+    @Override
     public HistoryStatus getHistoryStatus(int nodeId) {
         RaftGroup current = group;
         return current == null ? HistoryStatus.COPYING : current.getHistoryStatus(nodeId);

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.replication.Positions;
 import com.dellwyn.skyline.server.replication.StateMachine;
 import com.dellwyn.skyline.server.replication.log.GroupState;
 import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
+import com.google.common.base.Throwables;
 import io.microraft.RaftRole;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
@@ -43,7 +44,7 @@ final class Snapshotter {
     private long truncatedIndex;
 
     private boolean snapshotRequested;
-    private boolean hasWriteFailed;
+    private volatile @Nullable String writeFailure;
     private long retryTimeMs;
     private @Nullable CompletableFuture<Snapshot> download;
     private int downloadNodeId;
@@ -88,7 +89,7 @@ final class Snapshotter {
 
     /** While no snapshot can be stored, the file may end before the log begins, so a follower gets one from memory. */
     CompletableFuture<Snapshot> readSnapshot() {
-        if (hasWriteFailed && !group.isStopped()) {
+        if (writeFailure != null && !group.isStopped()) {
             return host.snapshots()
                     .encodeSnapshot(
                             captureSnapshot(createHeader(group.getState().lastApplied())));
@@ -141,6 +142,12 @@ final class Snapshotter {
     @Nullable
     String getFailure() {
         return failure;
+    }
+
+    /** Returns why the last snapshot of this replica was not stored, or null. Thread-safe. */
+    @Nullable
+    String getWriteFailure() {
+        return writeFailure;
     }
 
     void cancelDownload() {
@@ -253,7 +260,7 @@ final class Snapshotter {
             log.setSnapshot(RaftModels.toSnapshotEntry(header), truncatedIndex);
         }
         var unused = storeSnapshot(encoder).whenComplete((snapshot, error) -> {
-            hasWriteFailed = error != null;
+            writeFailure = error == null ? null : Throwables.getRootCause(error).toString();
             if (error == null) {
                 snapshotBytes = snapshot.getSizeBytes();
                 group.getLog().getState().advanceSnapshot(header.getPosition());
