@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 
 /** One round of spreading the shards of a zone map over the coordinators, with as few moves as possible. */
@@ -75,9 +76,14 @@ final class ZoneBalancer {
 
     /**
      * Only a node that {@code hasMemory} gets shards. It gets one warm shard at most, and only if it {@code acceptsWarmShard}.
-     * Shards that do not fit on a node that {@code lacksMemory} move first, whatever the loads.
+     * Shards that do not fit on a node that {@code lacksMemory} move first, whatever the loads. A new part of a warm zone counts
+     * as cold but must load too, so a node also gets a shard only if it {@code acceptsTile}.
      */
-    void balanceShards(IntPredicate hasMemory, IntPredicate acceptsWarmShard, IntPredicate lacksMemory) {
+    void balanceShards(
+            IntPredicate hasMemory,
+            IntPredicate acceptsWarmShard,
+            BiPredicate<Integer, Tile> acceptsTile,
+            IntPredicate lacksMemory) {
         if (findLeastLoadedId(hasMemory).isEmpty()) {
             return;
         }
@@ -87,6 +93,7 @@ final class ZoneBalancer {
             boolean allowsWarm = acceptsWarmShard.test(targetId) && !warmTargetIds.contains(targetId);
             Optional<Shard> next = shards.stream()
                     .filter(shard -> (allowsWarm || !shard.isWarm()) && isWorthMoving(shard, targetId))
+                    .filter(shard -> acceptsTile.test(targetId, shard.tile()))
                     .max(Comparator.comparing((Shard shard) -> !shard.isWarm())
                             .thenComparingDouble(shard -> getLoad(getOwnerId(shard)))
                             .thenComparingDouble(Shard::weight));

@@ -140,6 +140,8 @@ final class ZonePlanner {
                             && !isLagging(nodeId)
                             && observation.mayTakeWork(nodeId)
                             && pacer.hasCooledDown(nodeId),
+                    (nodeId, tile) -> !isLagging(nodeId)
+                            || findWarmEquipment(tile, activity).isEmpty(),
                     shortages::isOngoing);
         }
         return startTransition(balancer.buildMap(), activity);

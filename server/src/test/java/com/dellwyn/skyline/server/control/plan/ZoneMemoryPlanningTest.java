@@ -3,14 +3,18 @@ package com.dellwyn.skyline.server.control.plan;
 import static com.dellwyn.skyline.server.control.plan.SimulatedCluster.createMembers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.control.plan.SimulatedCluster.Position;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -114,8 +118,57 @@ final class ZoneMemoryPlanningTest {
         cluster.startNode(createMembers(2).getLast());
         cluster.runSeconds(30);
         long zoneCount = countUsZones(1) + countUsZones(2);
+        startShortage(1);
+
+        cluster.truckCount = 700_000;
+        cluster.runSeconds(20);
+
+        assertThat(countUsZones(1) + countUsZones(2)).isEqualTo(zoneCount);
+    }
+
+    @Test
+    void coldZonesSplitOnANodeThatLacksMemory() {
+        long zoneCount = countUsZones(1);
+        cluster.zonesAreWarm = false;
+        startShortage(1);
+
+        cluster.truckCount = 700_000;
+        cluster.runSeconds(20);
+
+        assertThat(countUsZones(1)).isGreaterThan(zoneCount);
+    }
+
+    @Test
+    void partsOfALaggingZoneAvoidANodeThatLacksMemory() {
+        cluster.startNode(createMembers(2).getLast());
+        cluster.startNode(createMembers(3).getLast());
+        cluster.runSeconds(30);
+        Position dock = new Position(41.8, -87.7);
+        List<Integer> nodeIds =
+                new StateView(cluster.state).findZone(dock.project(), "", 0).nodeIds();
+        startShortage(nodeIds.get(1));
+
+        cluster.warmingCompletes = false;
+        cluster.zoneModel = load -> ZoneKeys.getTile(load.getZone()).contains(dock.project())
+                ? load.setQueryCount(1000)
+                        .addPickupLatE7(dock.getLatE7())
+                        .addPickupLonE7(dock.getLonE7())
+                        .setUtilization(1)
+                        .setLagging(true)
+                : load;
+        Set<Integer> targetIds = new HashSet<>();
+        for (int round = 0; round < 80; round++) {
+            cluster.runRound();
+            cluster.state.getWarmingZonesList().forEach(zone -> targetIds.add(zone.getNodeId()));
+        }
+
+        assertThat(targetIds).containsExactly(nodeIds.get(2));
+    }
+
+    /** The zone that lacks memory is not in the map, so no move ends the shortage. */
+    private void startShortage(int nodeId) {
         cluster.reportEditor = report -> {
-            if (report.getMember().getNodeId() == 1) {
+            if (report.getMember().getNodeId() == nodeId) {
                 report.addZoneLoads(ZoneLoad.newBuilder()
                         .setZone(cluster.getZones().getLast().getZone().toBuilder()
                                 .setShard(1))
@@ -123,11 +176,6 @@ final class ZoneMemoryPlanningTest {
             }
         };
         cluster.runSeconds(8);
-
-        cluster.truckCount = 700_000;
-        cluster.runSeconds(20);
-
-        assertThat(countUsZones(1) + countUsZones(2)).isEqualTo(zoneCount);
     }
 
     private void startDrain(int nodeId) {
