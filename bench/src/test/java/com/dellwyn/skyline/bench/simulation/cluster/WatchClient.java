@@ -46,6 +46,7 @@ final class WatchClient {
     private Set<Integer> avoidedGatewayIds = Set.of();
     private boolean checksReachability;
     private boolean requiresListingsAtAnySpeed;
+    private boolean staysOnGateway;
     private boolean isOffline;
     private boolean isStopped;
     private @Nullable Connection connection;
@@ -73,6 +74,11 @@ final class WatchClient {
     /** Makes the listing verdict count while the gateway does not run at full speed. */
     void requireListingsAtAnySpeed() {
         requiresListingsAtAnySpeed = true;
+    }
+
+    /** Keeps the stream open however silent or stale it is. */
+    void stayOnGateway() {
+        staysOnGateway = true;
     }
 
     void avoidGateways(Set<Integer> gatewayIds) {
@@ -117,7 +123,7 @@ final class WatchClient {
     }
 
     private void onTick() {
-        if (isStopped || isOffline) {
+        if (isStopped || isOffline || (staysOnGateway && connection != null)) {
             return;
         }
         if (connection != null && !requiresListingsAtAnySpeed && !connection.gateway.isRunningAtFullSpeed()) {
