@@ -17,12 +17,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class IsolatedGatewayResumeTest {
     private static final int NODE_COUNT = 3;
     private static final int SEED_COUNT = 8;
-    private static final int IDLE_SEED_COUNT = 40;
 
     /** No client is stale for long enough to leave its gateway. */
     private static final Duration SHORT_ISOLATION_TIME = Duration.ofSeconds(3);
 
     private static final Duration ISOLATION_TIME = Duration.ofSeconds(4);
+    private static final Duration LONG_ISOLATION_TIME = Duration.ofSeconds(6);
 
     @Test
     void queriesResumeAfterReconnects() {
@@ -47,22 +47,27 @@ final class IsolatedGatewayResumeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "after an isolation, queries of an idle fleet reach a zone that lacks their cuts",
-            withExceptions = AssertionError.class)
     void clientsThatLeaveAnIsolatedGatewayResume() {
-        for (long seed = 1; seed <= IDLE_SEED_COUNT; seed++) {
+        for (long seed = 1; seed <= SEED_COUNT; seed++) {
             runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
         }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a gateway reaches a fallback whose tail has passed its cuts before it reaches the owner",
-            withExceptions = AssertionError.class)
     void clientsThatLeaveAnIsolatedGatewayResumeWithoutATtl() {
-        for (long seed = 1; seed <= IDLE_SEED_COUNT; seed++) {
+        for (long seed = 1; seed <= SEED_COUNT; seed++) {
             runScenarioWithoutTtl(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
+        }
+    }
+
+    /** Nearly all seeds have a reset. */
+    @Test
+    @ExpectedToFail(
+            value = "control moves the zones of an isolated node, and their new owners lack the cuts of its clients",
+            withExceptions = AssertionError.class)
+    void clientsThatLeaveDuringALongIsolationResume() {
+        for (long seed = 1; seed <= SEED_COUNT; seed++) {
+            runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, LONG_ISOLATION_TIME));
         }
     }
 

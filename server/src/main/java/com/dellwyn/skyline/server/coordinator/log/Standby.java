@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLogRecord;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -109,15 +110,17 @@ public final class Standby {
     }
 
     /**
-     * Returns a reader whose table is at or before each of {@code heldCuts} that the tail has.
+     * Returns a reader whose table is at or before each of {@code heldCuts} that the table or the tail has.
      * {@code listener} is called, and must not block, when the reader has more entries or the stream ends.
      */
     public synchronized Reader openReader(Set<List<Long>> heldCuts, Runnable listener) {
-        long endNumber = tail.stream()
-                .filter(record -> heldCuts.contains(record.content().getCutList()))
-                .mapToLong(record -> record.number() + 1)
-                .findFirst()
-                .orElse(Long.MAX_VALUE);
+        long endNumber = heldCuts.contains(Longs.asList(table.getCut()))
+                ? appliedCount
+                : tail.stream()
+                        .filter(record -> heldCuts.contains(record.content().getCutList()))
+                        .mapToLong(record -> record.number() + 1)
+                        .findFirst()
+                        .orElse(Long.MAX_VALUE);
         applyRecords(record -> (record.number() < endNumber || record.content().getCutCount() == 0)
                 && lastRecordNs - record.timeNs() > MIN_REPLAY_NS);
         Reader reader = new Reader(listener);
