@@ -192,10 +192,15 @@ class ZoneMemoryTest {
         "200, 380, true",
         "500, 180, true",
         "600, 120, false",
-        "600, 110, true"
+        "600, 110, true",
+        "650, 110, true"
     })
     void arrayMustFitInOneGeneration(long usedMb, long arrayMb, boolean fits) {
-        ZoneMemory serial = new ZoneMemory(1_000 * MB, () -> 110 * MB, _ -> 0, new HeapGenerations(690 * MB, 250 * MB));
+        ZoneMemory serial = new ZoneMemory(
+                1_000 * MB,
+                () -> 110 * MB,
+                _ -> 0,
+                new HeapGenerations(690 * MB, 250 * MB, byteCount -> byteCount <= 125 * MB));
         ZoneMemory.Account zone = serial.openAccount();
         zone.checkUsage(new Usage(usedMb * MB, 0, 0));
 
