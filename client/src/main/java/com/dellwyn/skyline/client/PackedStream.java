@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +83,7 @@ public final class PackedStream implements AutoCloseable {
             if (closed) {
                 throw new IllegalStateException("the stream is closed");
             }
-            sendSubscribe(subscription, false);
+            sendSubscribe(subscription);
             if (!connecting) {
                 connecting = true;
                 Thread.ofVirtual().name("skyline-watch").start(this::maintainConnection);
@@ -141,19 +140,21 @@ public final class PackedStream implements AutoCloseable {
         });
     }
 
-    private void sendSubscribe(Subscription subscription, boolean canResume) {
-        subscription.sendSubscribe(Long.toString(nextWireId++, Character.MAX_RADIX), canResume);
+    private void sendSubscribe(Subscription subscription) {
+        subscription.sendSubscribe(Long.toString(nextWireId++, Character.MAX_RADIX));
     }
 
-    private void resumeQuery(Subscription subscription) {
-        var canResume = new AtomicBoolean();
-        if (!subscription.resumeToken.isEmpty()) {
-            callListener(subscription, () -> canResume.set(subscription.listener.canResume()));
+    /** Calls the listener, so the caller holds deliveryLock but not commandLock. */
+    private static void prepareResume(Subscription subscription) {
+        subscription.canResume = !subscription.resumeToken.isEmpty();
+        if (subscription.canResume) {
+            callListener(subscription, () -> {
+                if (!subscription.listener.canResume()) {
+                    subscription.canResume = false;
+                }
+            });
             // The listener may have set this thread's interrupt status.
             var _ = Thread.interrupted();
-        }
-        if (subscription.isSubscribed()) {
-            sendSubscribe(subscription, canResume.get());
         }
     }
 
@@ -200,9 +201,10 @@ public final class PackedStream implements AutoCloseable {
     private void resumeQueries(WatchConnection next) {
         next.startCall();
         synchronized (deliveryLock) {
+            List.copyOf(subscriptions.values()).forEach(PackedStream::prepareResume);
             synchronized (commandLock) {
                 connection = next;
-                List.copyOf(subscriptions.values()).forEach(this::resumeQuery);
+                List.copyOf(subscriptions.values()).forEach(this::sendSubscribe);
                 if (closed) {
                     next.endCall(Status.CANCELLED);
                 }
@@ -301,9 +303,12 @@ public final class PackedStream implements AutoCloseable {
         Thread.startVirtualThread(() -> {
             Uninterruptibles.sleepUninterruptibly(RESUME_RETRY_DELAY);
             synchronized (deliveryLock) {
+                if (subscriptions.containsKey(error.getQueryId())) {
+                    prepareResume(subscription);
+                }
                 synchronized (commandLock) {
                     if (subscriptions.containsKey(error.getQueryId())) {
-                        resumeQuery(subscription);
+                        sendSubscribe(subscription);
                     }
                 }
             }

@@ -41,6 +41,9 @@ public final class Subscription {
     /** Names the query of the listener's answer. Empty if that answer is absent or unknown. */
     String resumeToken = "";
 
+    /** Whether the next subscribe may resume. A move clears it, because the listener may have discarded its answer since. */
+    volatile boolean canResume;
+
     Subscription(PackedStream stream, SkylineRequest query, PackedListener listener, Runnable closeHandler) {
         Utf8Fields.requireEncodable("equipment", query.getEquipment());
         this.stream = stream;
@@ -83,6 +86,7 @@ public final class Subscription {
         requireInRange("pickup.lon", pickup.hasLon() ? pickup.getLon() : Double.NaN, -180, 180);
         requireInRange("threshold", newQuery.getThreshold(), MIN_THRESHOLD, 1);
         synchronized (stream.commandLock) {
+            canResume = false;
             query = newQuery.toBuilder()
                     .setIncludeDetails(query.getIncludeDetails())
                     .clearMinCut()
@@ -137,7 +141,7 @@ public final class Subscription {
      * Subscribes with the latest pickup and the last cut. Each subscription takes a new id, so frames and errors of an
      * earlier one are never mistaken for its own. The caller holds the command lock.
      */
-    void sendSubscribe(String newWireId, boolean canResume) {
+    void sendSubscribe(String newWireId) {
         stream.subscriptions.remove(wireId);
         wireId = newWireId;
         revisionOffset = revision - 1;

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 final class AnswerListenerTest {
@@ -145,6 +146,47 @@ final class AnswerListenerTest {
                             .getThreshold())
                     .isEqualTo(0.9);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherThreadCanMoveAQueryDuringCanResume(boolean isRefused) throws Exception {
+        var isWaiting = new CompletableFuture<Boolean>();
+        Subscription subscription = client.openPackedStream().subscribe(QUERY, new ResumingListener(() -> {
+            isWaiting.complete(true);
+            listenerRelease.join();
+        }));
+        WatchCall call = gateway.takeWatchCall();
+        String queryId = call.takeCommand().getSubscribe().getQueryId();
+        PackedAnswer.Builder answer = PackedAnswer.newBuilder()
+                .setQueryId(queryId)
+                .setRevision(1)
+                .setReset(true)
+                .setResumeToken("token");
+        call.frames()
+                .onNext(PackedFrames.newBuilder()
+                        .addFrames(PackedFrame.newBuilder().addCutDelta(1).addAnswers(answer))
+                        .build());
+        if (isRefused) {
+            call.frames()
+                    .onNext(PackedFrames.newBuilder()
+                            .addErrors(Error.newBuilder().setQueryId(queryId).setCode("RESOURCE_EXHAUSTED"))
+                            .build());
+        } else {
+            call.frames().onCompleted();
+            call = gateway.takeWatchCall();
+        }
+        isWaiting.join();
+
+        assertThat(CompletableFuture.supplyAsync(() -> subscription.move(QUERY.getPickup(), 0.9)))
+                .succeedsWithin(TIMEOUT);
+        listenerRelease.complete(true);
+
+        WatchCommand command = call.takeCommand();
+        Subscribe subscribe = (command.hasMove() ? call.takeCommand() : command).getSubscribe();
+        assertThat(subscribe.getThreshold()).isEqualTo(0.9);
+        assertThat(subscribe.hasResume()).isFalse();
+        assertThat(subscribe.getMinCutList()).containsExactly(1L);
     }
 
     private record ResumingListener(Runnable onCanResume) implements PackedListener {
