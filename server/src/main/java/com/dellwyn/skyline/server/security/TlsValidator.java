@@ -42,6 +42,13 @@ public final class TlsValidator {
             throw new IOException(
                     "the key %s must be an RSA key, or an EC key on P-256 or P-384".formatted(tls.privateKey()));
         }
+        for (X509Certificate certificate : chain) {
+            // The trust manager accepts these signatures only outside a handshake.
+            if (certificate.getSigAlgName().startsWith("Ed")) {
+                throw new IOException("the certificate %s has an %s signature, but must have an RSA or ECDSA signature"
+                        .formatted(tls.certificate(), certificate.getSigAlgName()));
+            }
+        }
         if (!isKeyPair(keyPair.privateKey(), chain[0].getPublicKey())) {
             throw new IOException(
                     "the key %s does not match the certificate %s".formatted(tls.privateKey(), tls.certificate()));

@@ -5,17 +5,26 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.spec.ECGenParameterSpec;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
 import java.util.Locale;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.jce.provider.BouncyCastleProvider;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +113,32 @@ class RotatedFilesTest {
         assertThatIOException()
                 .isThrownBy(() -> TlsValidator.validateNodeFiles(Credentials.getNodeTlsFiles(directory)))
                 .withMessageContainingAll("node-key.pem", "P-256");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Ed25519", "Ed448"})
+    void certificateWithAnEdwardsCurveSignatureIsRefused(String algorithm) throws Exception {
+        KeyPair authorityKeys = KeyPairGenerator.getInstance(algorithm).generateKeyPair();
+        var authorityName = new X500Name("CN=authority");
+        for (String fileName : List.of("ca", "node")) {
+            boolean isAuthority = fileName.equals("ca");
+            KeyPair keys = isAuthority ? authorityKeys : CertificateAuthority.generateKeys();
+            X509CertificateHolder certificate = new JcaX509v3CertificateBuilder(
+                            authorityName,
+                            BigInteger.valueOf(fileName.length()),
+                            Date.from(Instant.EPOCH),
+                            Date.from(Instant.now().plusSeconds(3_600)),
+                            isAuthority ? authorityName : new X500Name("CN=" + TlsFiles.NODE_NAME),
+                            keys.getPublic())
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority))
+                    .build(new JcaContentSignerBuilder(algorithm).build(authorityKeys.getPrivate()));
+            Credentials.writeIdentity(
+                    directory, fileName, new CertificateAuthority.Identity(certificate, keys.getPrivate()));
+        }
+
+        assertThatIOException()
+                .isThrownBy(() -> TlsValidator.validateNodeFiles(Credentials.getNodeTlsFiles(directory)))
+                .withMessageContainingAll("node.pem", algorithm, "RSA or ECDSA");
     }
 
     private TokenTable loadTokens(String lines) throws IOException {
