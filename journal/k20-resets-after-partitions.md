@@ -22,7 +22,7 @@ Resets among 69 queries in three faults of 4 s, for seeds 1 to 6:
 **Test.** `IsolatedGatewayResumeTest.isolatedGatewayReturnsToTheOwnersThatHaveItsCuts`. It has no reset in seeds 1 to 8, and fails without the fix.
 Its isolations first lasted 4 s, which passed 16 seeds, and then failed 9 of 14 after other commits. In the two failures that were traced, a stale client reconnected just after the repair.
 In one, that left the owner's zone without users for a moment, so it started again from the fallback's log and lost its own history.
-The test now isolates for 3 s, after which no client reconnects. The scenario of 4 s stayed as `clientsThatLeaveAnIsolatedGatewayResume`, expected to fail.
+The test now isolates for 3 s, after which no client reconnects. The scenario of 4 s stayed as `clientsThatLeaveAnIsolatedGatewayResume`, at first expected to fail.
 It then passed its 8 seeds by chance, and failed 12 of the first 40; see [below](#a-reconnected-zone-published-a-cut-of-some-partitions).
 
 **Real processes show no gain.** `bench --workload anticorrelated --scale 0.01 --partitions 8 --fault partition --seed 88101` ran on 4 vCPUs of a machine with load averages of 55 to 100.
@@ -61,6 +61,32 @@ The gain with the TTL, which is the default, has repeated. Without it no gain is
 
 **Test.** `IsolatedGatewayResumeTest.zoneOfAReconnectedNodePublishesNoCutThatLacksAPartition`, with the TTL, in seeds 7 and 10, which fail without the fix. Its first seeds, 14 and 27 without the TTL, had come to pass without it.
 
+## A standby advanced past the cut of its own table
+
+**Found by** a model that traced all nine failing seeds of the last table. In eight, a gateway reached the first fallback up to 100 ms before the owner. In one, a client came to a gateway that had the owner on probation.
+
+**Cause.** `Standby.openReader` looked for the clients' cuts only in the tail. In an idle fleet, the record of the cut before an isolation is older than 4 s and so in the table. The reader found no held cut, and applied the tail.
+
+**Fix.** The table's own cut counts too. Seeds of the first 40 with a reset, and resets in seeds 1 to 12 of the scenario with updates:
+
+| | with the TTL | without | with updates |
+| --- | --- | --- | --- |
+| 0.5.0 | 2 | 7 | 62 |
+| The fix (chosen) | 0 | 1 | 62 |
+| Two rules in the gateway instead | 0 | 0 | 45 |
+| Both | not run | not run | 45 |
+
+The gateway's rules were written first, because the traces seemed to show that the tail had passed the cuts. A fallback that had just returned left a silent owner 500 ms to follow, and a fallback that lacked a cut sent the query to an owner on probation.
+They were not kept: they add routing state, and can keep a returned owner's zone from starting again from its fallback's log. With updates they spared some queries, but no seed.
+
+**Cost.** Such a takeover replays the whole tail of 4 s, as it does for a client that holds the tail's first cut.
+
+**Tests.** `StandbyTest.readerStartsAtTheHeldCutIfTheStandbyHasIt`. `clientsThatLeaveAnIsolatedGatewayResume` passes again with its seeds 1 to 8 of 0.4.0, and so does its variant without a TTL. Without the fix, they fail in seeds 2 and 3, and 6 and 7.
+
+**Open.**
+- Seed 28 without a TTL: the owner is lost 5 s after its queries returned to it. The fallback's zone is still live, and has their cut but no longer their queries. Not tried: resuming any query whose cut is the zone's latest.
+- After an isolation of 6 s, 15 of 16 runs have resets, with or without the gateway's rules. In the traced one, control had moved the zone, and its new owner lacked the cut of the isolated gateway's clients.
+
 ## Open: two zones publish different cuts
 
 A cut-off owner publishes cuts that it cannot log, and after the repair both it and its fallback are live. A query that changes sides holds a cut that the other never had, so no history leads on from it.
@@ -73,4 +99,4 @@ A node that has just handed a zone over also resets its queries if it is the onl
 | Compute the difference from both zones' whole answers | It costs two scans instead of the one of a reset. |
 
 **Tests, expected to fail.** `IsolatedGatewayResumeTest.queriesResumeAfterNetworkPartitions`, which now runs seeds 1 to 8 because seed 1 passes, and two cases of `StrictScenarioTest`.
-`clientsThatLeaveAnIsolatedGatewayResume` and its variant without a TTL run seeds 1 to 40, up to the first reset.
+`clientsThatLeaveDuringALongIsolationResume` shows the isolation of 6 s.

@@ -8,7 +8,7 @@
 | --- | --- |
 | 7 to 40 s, on streams that share their HTTP/2 connection | Up to 500 KB of requests waited in the gateway's socket, with the client's window update presumably behind them. After 10 s without a grant, the stream released its reserve for listings, and other responses used it. |
 | 2 to 5 s, on the same streams | [An answer exceeds the window](k19-listing-gaps.md). Still open. |
-| Mostly 1.5 to 3 s, on all streams | The event loops wait for a core, or the JVM pauses. The verdict subtracts only the stalls of the driver and injected pauses. Still open, and no test shows it. |
+| Mostly 1.5 to 3 s, on all streams | The event loops wait for a core, or the JVM pauses. The verdict subtracts only the stalls of the driver and injected pauses. [Still open](listing-gaps-on-saturated-cpus.md). |
 
 **Fix.** The timeout exists for clients that grant only when the whole window is used. It now restarts whenever the gateway stops reading the connection for lack of time, since the grant may then be in the socket.
 

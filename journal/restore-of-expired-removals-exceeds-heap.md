@@ -14,4 +14,4 @@
 
 **Cost.** While expired removals are imported, a scan of the partition's rows at each handoff interval. Each deletion makes gateways renew their pending grants of that directory. The rows of the last entry can stay until the regular scan.
 
-**Tests.** `OldBackupTest.importedExpiredRemovalsLoseTheirRowsBeforeTheNextRegularScan` covers the flag and the scan, but not the leader's poll. The tester's script, which failed twice before, passed once: the restore took 18 s.
+**Tests.** `OldBackupTest.importedExpiredRemovalsLoseTheirRowsBeforeTheNextRegularScan` covers the flag and the scan, and `leaderDeletesTheRowsOfImportedExpiredRemovalsWithinSeconds` fails without the leader's poll. The tester's script, which failed twice before, passed once: the restore took 18 s.

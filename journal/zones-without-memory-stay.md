@@ -25,7 +25,8 @@ abandoned. They get no resized zones for 1 minute and none from balancing for 10
 **Cost.** While a node that lacks memory has a loaded zone that should split, no zone changes its size. Load can stay uneven for 10 minutes.
 A move that does not fit bars its target for that time too. `status` can name the node for one report after an abandoned transition.
 
-**Tests.** `ZoneMemoryPlanningTest`, and `ZoneAdmissionTest.warmingZoneReportsThatItLacksMemory`.
+**Tests.** `ZoneMemoryPlanningTest`, and `ZoneAdmissionTest.warmingZoneReportsThatItLacksMemory`. Of 12 temporary mutations of the planner's conditions, two failed no test: a lagging zone's parts could go to a node
+without memory, and a shortage could stop the split of cold zones. Both now fail one, and the first of those tests found [another bug](lagging-node-gets-a-part.md).
 
 ## Still open
 
