@@ -269,11 +269,15 @@ final class ZonePlanner {
                 .anyMatch(load -> load.getReady() && load.getZone().equals(assignment.getZone()));
     }
 
-    /** Returns the equipment types for which a current zone that overlaps {@code tile} is warm. */
+    /**
+     * Returns the equipment types for which a current zone that overlaps {@code tile} is warm. A zone that lacks memory has no
+     * answers to hand over, and only its parts may fit, so it is resized like a cold one.
+     */
     private List<String> findWarmEquipment(Tile tile, ZoneActivity activity) {
         return findOverlappingZones(tile)
                 .map(Leaf::tile)
-                .flatMap(other -> activity.getLoads(other).stream())
+                .flatMap(other ->
+                        activity.getLoads(other).stream().filter(load -> !load.getLacksMemory() || other.equals(tile)))
                 .map(load -> load.getZone().getEquipment())
                 .distinct()
                 .toList();

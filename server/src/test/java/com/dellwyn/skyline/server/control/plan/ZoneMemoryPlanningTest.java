@@ -139,6 +139,18 @@ final class ZoneMemoryPlanningTest {
     }
 
     @Test
+    void zonesThatLackMemorySplitAlthoughTheirClientsRetry() {
+        long zoneCount = countUsZones(1);
+        zoneCapacities.put(1, 0);
+        cluster.runSeconds(8);
+
+        cluster.truckCount = 700_000;
+        cluster.runSeconds(20);
+
+        assertThat(countUsZones(1)).isGreaterThan(zoneCount);
+    }
+
+    @Test
     void partsOfALaggingZoneAvoidANodeThatLacksMemory() {
         cluster.startNode(createMembers(2).getLast());
         cluster.startNode(createMembers(3).getLast());
