@@ -18,6 +18,9 @@ A client that leaves half of the window used for 10 s grants later than that, so
 | Hold large answers while the connection has unread requests | On a busy connection that never ends, so it needs a timeout, after which the gap is the same. |
 | Split an answer over messages | It would close the gap. But a frame is an exact answer at its cut, so it needs a new protocol. |
 
+**No fix exists within the protocol.** The messages of a stream are ordered, and an answer is one message. One that exceeds the client's whole window cannot end without a grant, and the client alone decides when that arrives.
+Compression would only move the size. The Java client opens a connection for each watch stream, so only programs that share their own gRPC channel are affected, and those would not know a new protocol.
+
 Longer gaps had [another cause](reserve-released-behind-unread-requests.md). A driver that is short of CPU time also fails `listing`, although the frames [wait in its own sockets](k13-late-fresh-frames.md): 4,758 times in that run.
 
 **Tests.** `SharedConnectionTest`: `queryIsListedWhileALargeAnswerWaitsForAWindowUpdateThatIsDue`, and `queryIsListedWhileAnAnswerExceedsTheWholeWindow`, which is expected to fail.

@@ -32,6 +32,7 @@ Three real nodes behind a proxy, with 114 requests of seven kinds through all ga
 | 2 s | 51 | 0 | 8.9 s |
 | 3 s | not run | 0 | 13.8 s |
 
+After three kills, one of them 2 s after a period of slow links, all partitions acknowledged again in 0.24 to 0.31 s, against 0.20 to 0.50 s before.
 Without the longer Raft timeout, the simulation answered 8 of 18 reads of a truck at 4.4 s, and with it 16.
 
 **Cost.** While one replica of a partition is slow or starved, a request that cannot succeed there fails later: after up to ten round trips instead of 5 s. A silent node has up to four open polls per caller.
