@@ -208,6 +208,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <skyline.root>${maven.multiModuleProjectDirectory}</skyline.root>
+            <skyline.poolAssistants>11</skyline.poolAssistants>
           </systemPropertyVariables>
         </configuration>
       </plugin>

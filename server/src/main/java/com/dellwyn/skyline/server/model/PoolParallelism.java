@@ -11,8 +11,9 @@ import java.util.function.IntConsumer;
  * Other threads take one task at a time and then queue again, so that they delay no zone's tick by more than one task.
  */
 public final class PoolParallelism implements Parallelism {
-    private static final int MAX_ASSISTANT_COUNT =
-            Math.min(11, Runtime.getRuntime().availableProcessors() - 1);
+    /** The tests set the property, so that a simulation's seed gives the same run on every machine. */
+    private static final int MAX_ASSISTANT_COUNT = Integer.getInteger(
+            "skyline.poolAssistants", Math.min(11, Runtime.getRuntime().availableProcessors() - 1));
 
     private final Executor pool;
 
