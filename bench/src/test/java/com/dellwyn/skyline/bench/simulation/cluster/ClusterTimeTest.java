@@ -69,6 +69,25 @@ final class ClusterTimeTest {
         });
     }
 
+    /** At no moment is more than one clock wrong. */
+    @ParameterizedTest
+    @CsvSource({"3600, 0", "3600, 15", "-3600, 0", "-3600, 15"})
+    void lastSampleOfAStoppedNodeSupportsNoLaterWrongClock(int offsetSeconds, int delaySeconds) {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+            cluster.getNode(3).process.shiftWallClock(Duration.ofSeconds(offsetSeconds));
+            simulation.runFor(Duration.ofSeconds(7));
+            cluster.machines.getLast().stop(false);
+            simulation.runFor(Duration.ofSeconds(delaySeconds));
+            cluster.getNode(2).process.shiftWallClock(Duration.ofSeconds(offsetSeconds));
+            simulation.runFor(Duration.ofSeconds(12));
+
+            assertAssignsTimeOfClock(simulation, cluster, 1, 0);
+            simulation.runFor(Duration.ofSeconds(5));
+            assertAssignsTimeOfClock(simulation, cluster, 2, offsetSeconds * -1_000L);
+        });
+    }
+
     /** A suspension stops the monotonic clocks, so it equals a step of all wall clocks. */
     @Test
     void suspensionCausesNoPermanentRefusalAndNoOldTime() {

@@ -41,7 +41,7 @@ public final class ClusterClock {
     private final Supplier<ClusterView> views;
     private final ScheduledExecutorService executor;
 
-    /** By node, its wall clock minus the local monotonic clock. The sample of a node that is down stays valid. */
+    /** By node, its wall clock minus the local monotonic clock. A node that does not answer counts with the last median. */
     private final Map<Integer, Long> offsetsMs = new HashMap<>();
 
     /** The nodes whose samples precede the last step of the local clock. After a suspension, those are too low. */
@@ -121,6 +121,14 @@ public final class ClusterClock {
                 : Math.clamp(localOffsetMs, sortedMs.get((sortedMs.size() - 1) / 2), sortedMs.get(sortedMs.size() / 2));
     }
 
+    /** Precedes each round of requests, so that the wrong sample of a node that falls silent supports no later wrong clock. */
+    private void resetSamplesToMedian(long localOffsetMs) {
+        if (offsetsMs.size() >= MIN_SAMPLE_COUNT) {
+            long medianMs = computeMedianOffsetMs(localOffsetMs);
+            offsetsMs.replaceAll((_, _) -> medianMs);
+        }
+    }
+
     /** Returns the offset that two present clocks share, or else one and the samples from before the step. */
     private OptionalLong findConfirmedOffsetMs() {
         long localOffsetMs = runtime.getWallTime().toEpochMilli() - runtime.getMonotonicMs();
@@ -169,6 +177,7 @@ public final class ClusterClock {
             resampleDeadlineMs = nowMs + START_TIMEOUT_MS;
             preStepLocalOffsetMs = previousLocalOffsetMs;
         }
+        resetSamplesToMedian(previousLocalOffsetMs);
         outdatedNodeIds.addAll(offsetsMs.keySet());
         TaskGuard.scheduleTask(executor, 0, this::requestDueSamples);
     }
@@ -195,6 +204,9 @@ public final class ClusterClock {
         if (areAllDue) {
             nextSampleMs = nowMs + SAMPLE_INTERVAL_MS;
             sampledLocalOffsetMs = runtime.getWallTime().toEpochMilli() - nowMs;
+            if (!isMajorityOutdated()) {
+                resetSamplesToMedian(sampledLocalOffsetMs);
+            }
         }
         Stream<Integer> dueNodeIds = nodeIds.stream()
                 .filter(nodeId -> areAllDue || !offsetsMs.containsKey(nodeId) || outdatedNodeIds.contains(nodeId));
