@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -83,22 +84,63 @@ class OldBackupTest {
         assertThat(partition.state.getTrucks().getRowCount()).isZero();
     }
 
-    @Test
-    @ExpectedToFail(
-            value =
-                    "a deleted incomplete truck leaves no times, so a backup restores a value that an update had replaced",
-            withExceptions = AssertionError.class)
-    void replacedValueOfADeletedIncompleteTruckCompletesNoTruck() {
-        applyUpdate(FieldUpdate.newBuilder().setPrice(2_000).build());
-        Update backup = exportRow();
-        applyUpdate(FieldUpdate.newBuilder().setPrice(3_000).build());
-        expireTombstones();
-
-        importRow(backup);
-        partition.nowMs = 1_000;
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void replacedValueOfADeletedIncompleteTruckCompletesNoTruck(boolean wasRemoved, boolean importsFirst) {
+        if (wasRemoved) {
+            applyUpdate(REMOVAL);
+            expireTombstones();
+        }
+        Update backup = deleteReplacedValues();
+        if (importsFirst) {
+            assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
+        }
         applyUpdate(PARTIAL_UPDATES.getFirst());
+        partition.restartFromSnapshot();
 
-        assertThat(exportRow().getPricePerMile()).isNotEqualTo(2);
+        assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
+        assertThat(partition.state.getTrucks().getTruckCount()).isZero();
+        assertThat(exportRow().getFieldTimesMs().hasLowered()).isFalse();
+    }
+
+    @Test
+    void replacedValueOfADeletedIncompleteTruckChangesNoLiveTruck() {
+        Update backup = deleteReplacedValues();
+        applyUpdate(TRUCK);
+        Update expected = exportRow();
+
+        assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
+        assertThat(exportRow()).isEqualTo(expected);
+    }
+
+    @Test
+    void deletedValuesSupersedeNoPlainUpdateAndNoNewerBackup() {
+        Update backup = deleteReplacedValues();
+
+        assertThat(importRow(backup.toBuilder().clearFieldTimesMs().build())).isEqualTo(Outcome.APPLIED);
+        assertThat(importRow(backup.toBuilder().setObservedAtMs(900).build())).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an export lacks the times of deleted values", withExceptions = AssertionError.class)
+    void replacedValueOfADeletedIncompleteTruckChangesNoTruckInAClusterThatWasRestoredSince() {
+        Update backup = deleteReplacedValues();
+        applyUpdate(TRUCK);
+        Update newBackup = exportRow();
+        partition = new SimulatedPartition(0);
+        importRow(newBackup);
+
+        assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
+    }
+
+    /** Returns a backup of an incomplete truck whose values were then replaced, and deleted with it. */
+    private Update deleteReplacedValues() {
+        applyUpdate(FieldUpdate.newBuilder().setPrice(2_000).setAvailable(false).build());
+        Update backup = exportRow();
+        applyUpdate(FieldUpdate.newBuilder().setPrice(3_000).setAvailable(true).build());
+        expireTombstones();
+        partition.nowMs = 1_000;
+        return backup;
     }
 
     /** An empty cluster took the truck's positions, and deleted them before the restore. */
@@ -183,7 +225,10 @@ class OldBackupTest {
         // A price expires as in an incomplete truck, so the second round starts from the removal again.
         partition.nowMs = 100_000;
         truckIds.forEach(truckId -> applyUpdate(truckId, PARTIAL_UPDATES.getLast()));
+        List<Update> prices =
+                exportFleet().stream().filter(Update::hasPricePerMile).toList();
         scanAfter(Duration.ofHours(50));
+        assertThat(prices).extracting(this::importRow).containsExactly(Outcome.SUPERSEDED, Outcome.SUPERSEDED);
         partition.nowMs = 200_000;
         truckIds.forEach(truckId -> applyUpdate(truckId, PARTIAL_UPDATES.getFirst()));
         assertThat(partition.state.getTrucks().getTruckCount()).isZero();

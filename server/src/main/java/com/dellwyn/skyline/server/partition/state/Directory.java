@@ -34,6 +34,7 @@ public final class Directory {
     private final RowTable pointers;
     private final Map<Integer, Long> grantFences = new TreeMap<>();
     private final ExpiredRemovals expiredRemovals = new ExpiredRemovals();
+    private final DeletedValues deletedValues = new DeletedValues();
     private int epochFloor;
     private long versionFloor;
     private long expirySequence;
@@ -160,6 +161,9 @@ public final class Directory {
             if (formatVersion > FormatFour.VERSION) {
                 writerWatermarkMs = watermarkMs;
             }
+            if (formatVersion > FormatFive.VERSION) {
+                deletedValues.recordTombstone(row);
+            }
             trucks.removeRow(Rows.getId(row));
         }
     }
@@ -175,7 +179,7 @@ public final class Directory {
 
     /** Returns an estimate of the heap usage, without the pointers. */
     long getByteCount() {
-        return expiredRemovals.getByteCount();
+        return expiredRemovals.getByteCount() + deletedValues.getByteCount();
     }
 
     public static boolean isExpiredTombstone(byte[] row, long ageMs) {
@@ -192,6 +196,7 @@ public final class Directory {
                 .setWriterWatermarkMs(writerWatermarkMs)
                 .putAllGrantFences(grantFences);
         expiredRemovals.saveTo(state);
+        deletedValues.saveTo(state);
         header.setDirectory(state);
     }
 
@@ -203,6 +208,7 @@ public final class Directory {
         writerWatermarkMs = state.getWriterWatermarkMs();
         grantFences.putAll(state.getGrantFencesMap());
         expiredRemovals.restoreFrom(state);
+        deletedValues.restoreFrom(state);
     }
 
     private Redirect createGrant(ByteString id, int owner, int epoch, long sequence) {
@@ -214,6 +220,7 @@ public final class Directory {
                 .setExpirySequence(expirySequence)
                 .setWriterWatermarkMs(writerWatermarkMs);
         expiredRemovals.addToGrant(id, grant);
+        deletedValues.addToGrant(id, grant);
         return Redirect.newBuilder().setOwner(owner).setGrant(grant).build();
     }
 }

@@ -53,6 +53,9 @@ final class ExpiredRemovals {
         Rows.setFlag(row, Rows.EVICTION_FENCE_FLAG, Rows.hasFlag(tombstone, Rows.EVICTION_FENCE_FLAG));
         Rows.setStoredAgeMs(row, Rows.getStoredAgeMs(tombstone));
         Rows.setPositionAgeMs(row, OVERFLOW_AGE_MS);
+        if (DeletedValues.hasValues(tombstone)) {
+            Rows.raiseDeletedValuesTimeMs(row, Rows.getNewestTimeMs(tombstone));
+        }
         return row;
     }
 
@@ -161,6 +164,9 @@ final class ExpiredRemovals {
         if (grant.hasEvictedRemovalMs()) {
             Rows.setBackupFenceMs(row, grant.getEvictedRemovalMs());
             Rows.setFlag(row, Rows.EVICTION_FENCE_FLAG, true);
+        }
+        if (grant.hasDeletedValuesMs()) {
+            Rows.raiseDeletedValuesTimeMs(row, grant.getDeletedValuesMs());
         }
         return row;
     }

@@ -112,9 +112,12 @@ public final class Formats {
             case FormatTwo.VERSION -> FormatTwo.applyUpdate(row, update, command.getTimeMs(), ageMs);
             case FormatThree.VERSION -> UpdateRules.correctAndMerge(row, update, command.getTimeMs(), ageMs);
             case FormatFour.VERSION -> UpdateRules.applyUpdate(row, update, command.getTimeMs(), ageMs);
+            // No row of format 5 has the time of deleted values.
             default ->
-                PositionExpiry.importExpiry(
-                        WrongTimeMarks.applyUpdate(row, update, command.getTimeMs(), ageMs), update);
+                DeletedValues.supersedesBackup(row, update)
+                        ? row
+                        : PositionExpiry.importExpiry(
+                                WrongTimeMarks.applyUpdate(row, update, command.getTimeMs(), ageMs), update);
         };
     }
 

@@ -46,7 +46,7 @@ public final class Rows {
     /** The tombstone of the removal has expired. It still supersedes older values, but partial updates end it. */
     static final int REMOVAL_EXPIRED_FLAG = 16;
 
-    /** The backup fence is the newest removal that the directory had evicted at the row's creation. */
+    /** The backup fence is the newest removal that the directory had evicted at the row's creation, or {@link #getDeletedValuesTimeMs}. */
     static final int EVICTION_FENCE_FLAG = 32;
 
     /** Some time of the row was read from a server's clock. With {@link #WRONG_TIMES_MARKED_FLAG}: since that was set. */
@@ -247,6 +247,21 @@ public final class Rows {
 
     static void setBackupFenceMs(byte[] row, long timeMs) {
         writeTime(row, BACKUP_FENCE_INDEX, timeMs);
+    }
+
+    /**
+     * Returns the time of {@link DeletedValues}, or {@link #NEVER_MS}. It is stored as an eviction fence below every time, so
+     * any other fence takes precedence.
+     */
+    static long getDeletedValuesTimeMs(byte[] row) {
+        return Math.max(NEVER_MS, NEVER_MS - 1 - getBackupFenceMs(row));
+    }
+
+    static void raiseDeletedValuesTimeMs(byte[] row, long timeMs) {
+        if (getBackupFenceMs(row) <= NEVER_MS && timeMs > getDeletedValuesTimeMs(row)) {
+            setBackupFenceMs(row, NEVER_MS - 1 - timeMs);
+            setFlag(row, EVICTION_FENCE_FLAG, true);
+        }
     }
 
     /** Returns which times came from an export or were found wrong, with one bit for each index of {@link #getAllTimesMs}. */

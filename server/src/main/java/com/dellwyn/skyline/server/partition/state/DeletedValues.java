@@ -1,0 +1,71 @@
+package com.dellwyn.skyline.server.partition.state;
+
+import com.dellwyn.skyline.server.proto.partition.DirectoryState;
+import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.Grant;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+
+/**
+ * The newest time of each incomplete truck that this directory has deleted. Grants carry it to the truck's next row, so that
+ * no backup restores the deleted values. Unlike a removal, it supersedes no plain update and no exported complete truck:
+ * the deleted values may have been only the positions of a truck that a restore has yet to bring.
+ */
+final class DeletedValues {
+    /** Stray ids must not take memory without a limit. */
+    private static final int MAX_TRUCK_COUNT = 24_000;
+
+    private static final int ENTRY_BYTES = 48;
+
+    /** In the order of deletion. */
+    private final Long2LongLinkedOpenHashMap timesMsByHash = new Long2LongLinkedOpenHashMap();
+
+    /** Returns whether the tombstone {@code row} has values that no removal will supersede. */
+    static boolean hasValues(byte[] row) {
+        return !Rows.isRemoved(row) && Rows.getFieldMask(row) != 0;
+    }
+
+    /** Returns whether {@code update} is the export of an incomplete truck, with nothing newer than what {@code row} lost. */
+    static boolean supersedesBackup(byte[] row, FieldUpdate update) {
+        return update.hasTimes()
+                && !update.getRemove()
+                && !UpdateRules.isComplete(update)
+                && update.getTimes().getRemovalMs() <= Rows.getRemovalTimeMs(row)
+                && Longs.max(UpdateRules.getAllTimesMs(update)) <= Rows.getDeletedValuesTimeMs(row);
+    }
+
+    void recordTombstone(byte[] row) {
+        if (hasValues(row)) {
+            long hash = TruckIds.computeHash(Rows.getId(row));
+            timesMsByHash.putAndMoveToLast(hash, Math.max(timesMsByHash.get(hash), Rows.getNewestTimeMs(row)));
+            if (timesMsByHash.size() > MAX_TRUCK_COUNT) {
+                timesMsByHash.removeFirstLong();
+            }
+        }
+    }
+
+    void addToGrant(ByteString id, Grant.Builder grant) {
+        long hash = TruckIds.computeHash(id);
+        if (timesMsByHash.containsKey(hash)) {
+            grant.setDeletedValuesMs(timesMsByHash.get(hash));
+        }
+    }
+
+    long getByteCount() {
+        return (long) timesMsByHash.size() * ENTRY_BYTES;
+    }
+
+    void saveTo(DirectoryState.Builder state) {
+        state.addAllIncompleteTruckHashes(timesMsByHash.keySet()).addAllDeletedValuesTimesMs(timesMsByHash.values());
+    }
+
+    void restoreFrom(DirectoryState state) {
+        int truckCount = state.getIncompleteTruckHashesCount();
+        Formats.checkRange(
+                "deleted_values_times_ms count", state.getDeletedValuesTimesMsCount(), truckCount, truckCount);
+        for (int index = 0; index < truckCount; index++) {
+            timesMsByHash.put(state.getIncompleteTruckHashes(index), state.getDeletedValuesTimesMs(index));
+        }
+    }
+}
