@@ -358,6 +358,7 @@ public final class ControlAgent implements AutoCloseable {
                 .setProcessId(identity.getProcessId())
                 .setIdentity(identity)
                 .addAllLostNodeIds(lostNodeIds)
+                .putAllUnrecordedAddresses(service.getUnrecordedAddresses())
                 .addAllReplicas(replicaReports)
                 .addAllPartitionLoads(roles.getPartitionLoads())
                 .addAllZoneLoads(roles.getZoneLoads())

@@ -40,6 +40,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private final NodeRuntime runtime;
     private final ControlOptions options;
     private final ViewStore views;
+    private final UnrecordedAddresses unrecordedAddresses = new UnrecordedAddresses();
     private final GrowthExchange growths;
     private final ScheduledExecutorService leaderThread;
     private final Map<Integer, Long> earlyStateVersions = new ConcurrentHashMap<>();
@@ -76,6 +77,10 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     /** Returns the state version of each node that has reported to this one before this one had a view. */
     Map<Integer, Long> getEarlyStateVersions() {
         return Map.copyOf(earlyStateVersions);
+    }
+
+    Map<Integer, String> getUnrecordedAddresses() {
+        return unrecordedAddresses.getAddressesByNode(views.get(), runtime.getMonotonicMs());
     }
 
     void onReplicaDeleted() {
@@ -134,6 +139,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     /** Also passes on this node's view, so that a node can start while the control group has no leader. */
     private ReportResponse redirectReport(NodeReport report) {
         ReportResponse.Builder response = ReportResponse.newBuilder();
+        unrecordedAddresses.recordSender(report.getMember(), views.get(), runtime.getMonotonicMs());
         ClusterState state = views.get().getState();
         if (state.getVersion() == 0) {
             earlyStateVersions.put(report.getMember().getNodeId(), report.getStateVersion());

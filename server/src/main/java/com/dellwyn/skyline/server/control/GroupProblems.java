@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Explains to an operator which nodes keep groups from working, and what to do. Groups with one cause share a line. */
@@ -24,12 +25,24 @@ final class GroupProblems {
     private final Observation observation;
     private final Map<String, SortedSet<Integer>> groupIdsByProblem = new LinkedHashMap<>();
 
+    /** The nodes that run, but seem silent because the others dial their former address. */
+    private final Map<Integer, String> newAddressesByNode = new TreeMap<>();
+
     private GroupProblems(Observation observation) {
         this.observation = observation;
+        observation.getLiveReports().forEach(report -> newAddressesByNode.putAll(report.getUnrecordedAddressesMap()));
+        // A process that still answers at the former address keeps the node id.
+        newAddressesByNode
+                .entrySet()
+                .removeIf(entry -> observation
+                        .findReport(entry.getKey())
+                        .filter(report -> !report.getMember().getPeerAddress().equals(entry.getValue()))
+                        .isPresent());
     }
 
     static List<String> describeProblems(ClusterState state, Observation observation) {
         GroupProblems problems = new GroupProblems(observation);
+        problems.inspectAddresses();
         for (Member member : state.getMembersList()) {
             // A stalled disk also stops the node's reports, and a sole control replica cannot commit its own failure.
             problems.inspectStorage(observation
@@ -47,6 +60,15 @@ final class GroupProblems {
                         ? entry.getKey()
                         : "%s (%s)".formatted(entry.getKey(), formatGroups(entry.getValue())))
                 .toList();
+    }
+
+    private void inspectAddresses() {
+        if (observation.findLeader(ReplicaHost.CONTROL_GROUP_ID).isEmpty()) {
+            newAddressesByNode.forEach((nodeId, address) -> groupIdsByProblem.put(
+                    "Node %d runs at the new address %s, which only a control leader can record. Add it with that address to the seeds of the other control nodes, and restart them."
+                            .formatted(nodeId, address),
+                    new TreeSet<>()));
+        }
     }
 
     private void inspectStorage(Member member) {
@@ -113,7 +135,8 @@ final class GroupProblems {
     private boolean mayNeedForcedRecovery(ReplicaReport replica) {
         return observation.findLeader(replica.getGroupId()).isEmpty()
                 && replica.getAwaitedNodeIdsList().stream()
-                        .allMatch(nodeId -> observation.findReport(nodeId).isEmpty());
+                        .allMatch(nodeId ->
+                                observation.findReport(nodeId).isEmpty() && !newAddressesByNode.containsKey(nodeId));
     }
 
     private void inspectGroup(GroupPlacement group) {
