@@ -15,6 +15,18 @@
 So answers wait for the build, and for the 0.9 s that detect a silent node, and for nothing else. The worst real case, 20 s, followed an isolation. This does not model the builds' competition for CPUs.
 From the code: builds run in the pool of the live zones, so on a node with few cores they can delay those too.
 
+**Attempt, not kept: takeovers at the highest priority.** `ZoneActor.executeOnPool` ran the tasks of a zone in `TAKING_OVER` in the pool of cold starts, at nice 0 instead of 5.
+`bench --workload anticorrelated --scale 0.02 --partitions 8 --seed 2101 --fault kill,kill,kill --duration 10 --warmup 10`, with three nodes and the driver on 4 vCPUs of a busy machine, one run each:
+
+| | 0.5.0 | the attempt |
+| --- | --- | --- |
+| Until all queries are fresh, per kill, s | 4.7, 1.1, 2.2 | 3.2, 0.4, 1.6 |
+| Until writes resume, s | 2.7, 0.2, 0.9 | 1.8, 0.2, 0.8 |
+| Violations of `listing` | 21 | 7 |
+
+It may gain, but one run does not show that: writes, which the change cannot speed up, resumed sooner too, and 0.5.0 had a listing gap of 5.6 s before its first kill. The first kill still misses the 2 s.
+At the full load, eight threads per zone would have the priority of Raft and the gateways' event loops, which [made those loops lag](restarts.md) in restarts. That load was not run, so the change is not known to be safe.
+
 **A needless wait after a link loss, fixed.** `StrictScenarioTest` (`LINK_LOSS`, seed 1) showed an answer of 3,370 ms, against a bound of 3,000. An owner that is cut off from a leader tells its followers
 to stop following, but did so only with its next cut, and it had none. The follower waited for its timeout of 1.2 s. `LogWriter` now sends that at once, and the same run passes.
 `ZoneLogTest.standbyLearnsWithoutANewCutThatTheOwnerHasNoClients` shows it. Seed 20,091,187 of older code had the same symptom, but was not replayed.
