@@ -21,8 +21,9 @@ That rule brought the bug back in 0.4.0, as a model tester showed: one such line
 white space follows every separator in its multi-line cells, and fewer than half of those between its cells. The parser trims cells, so `CsvRows` keeps the unparsed text of such rows.
 A further model tester hid a padded row below an unpadded one, so text may also give no line more than one value. One padded value in a short line is no evidence, as in `"Dock 4, 12`.
 
-An enclosed row that was itself invalid stayed text up to 0.5.0. So it was dropped with exit code 0, and if it was the first, its truck took the values of the next row. Now a line also counts if it has the header's width and
-a number in a column of numbers, times or flags. Such a line is no evidence in a cell that is padded like prose, because `"Size⏎48, 102, 110, inches"` must still import.
+An enclosed row that was itself invalid stayed text up to 0.5.0. So it was dropped with exit code 0, and if it was the first, its truck took the values of the next row. Now two lines suffice, valid or not, if each has the header's width and
+a number in a column of numbers, times or flags, and one such number is between the quotes. The first version let one such line count as a valid one. A model tester showed that this refused `"123 Main St⏎Chicago,IL,60601"`
+in a middle column, where the row's own numbers follow. Such lines are no evidence in a cell that is padded like prose, because `"Size⏎48, 102, 110, inches"` must still import.
 
 ## What no rule can decide
 

@@ -47,8 +47,8 @@ final class CsvAmbiguities {
      * Returns whether a quoted cell spans lines of which at least two are valid rows without the quotes. Ids and addresses
      * may hold line breaks and separators, so two such lines must have the header's width, or one must take a number, a
      * time or a flag from between the quotes. A cell is prose if white space follows each of its separators, unlike those
-     * between the cells, and it gives no line more than one value. Unless the cell is padded like prose, an invalid line
-     * counts too, if it has the header's width and a number outside the text columns.
+     * between the cells, and it gives no line more than one value. Unless the cell is padded like prose, two invalid lines
+     * suffice too, if each has the header's width and a number, and one such number is between the quotes.
      *
      * @param source the row as it is written in the file, if it spans lines
      */
@@ -60,13 +60,15 @@ final class CsvAmbiguities {
         int width = header.names().size();
         boolean allowsShortRows =
                 header.isIgnored(quotedIndex) && countSeparatorsOfLastLine(cells.get(quotedIndex)) == quotedIndex;
-        int rowCount = 0;
+        int validCount = 0;
         int fullWidthCount = 0;
         boolean hasQuotedValue = false;
         boolean isPadded = isPadded(cells, source);
         boolean hasProsePadding = !isPadded
                 && cells.stream().filter(LINE_BREAKS::matchesAnyOf).noneMatch(unpaddedSeparator.asPredicate());
         boolean isProse = hasProsePadding;
+        int numericRowCount = 0;
+        boolean hasQuotedNumber = false;
         for (List<LineCell> line : splitIntoLines(cells)) {
             List<LineCell> row = line;
             if (line.size() > width && quotedIndex < width && !isValidLine(line)) {
@@ -75,9 +77,13 @@ final class CsvAmbiguities {
                 row.subList(quotedIndex + 1, quotedIndex + 1 + line.size() - width)
                         .clear();
             }
-            boolean hasRowForm = !hasProsePadding && line.size() == width && hasNumericValue(line);
-            if (hasRowForm || ((allowsShortRows || row.size() >= width) && isValidLine(row))) {
-                rowCount++;
+            if (!hasProsePadding && row.size() == width) {
+                List<LineCell> numbers = listNumbers(row);
+                numericRowCount += numbers.isEmpty() ? 0 : 1;
+                hasQuotedNumber |= numbers.stream().anyMatch(LineCell::isQuoted);
+            }
+            if ((allowsShortRows || row.size() >= width) && isValidLine(row)) {
+                validCount++;
                 fullWidthCount += line.size() == width ? 1 : 0;
                 List<String> values = listQuotedValues(row);
                 boolean mayBeHouseNumber =
@@ -86,7 +92,8 @@ final class CsvAmbiguities {
                 isProse &= values.size() <= 1;
             }
         }
-        return !isProse && (fullWidthCount >= 2 || (rowCount >= 2 && hasQuotedValue));
+        return (!isProse && (fullWidthCount >= 2 || (validCount >= 2 && hasQuotedValue)))
+                || (numericRowCount >= 2 && hasQuotedNumber);
     }
 
     /**
@@ -165,10 +172,12 @@ final class CsvAmbiguities {
         return parseRowInRange(row.stream().map(LineCell::text).toList()) != null;
     }
 
-    private boolean hasNumericValue(List<LineCell> row) {
+    private List<LineCell> listNumbers(List<LineCell> row) {
         return IntStream.range(0, row.size())
-                .anyMatch(index -> !holdsFreeText(index)
-                        && NUMBER.matcher(row.get(index).text()).matches());
+                .filter(index -> !holdsFreeText(index))
+                .mapToObj(row::get)
+                .filter(cell -> NUMBER.matcher(cell.text()).matches())
+                .toList();
     }
 
     private List<String> listQuotedValues(List<LineCell> row) {

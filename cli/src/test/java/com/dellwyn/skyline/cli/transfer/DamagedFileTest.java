@@ -66,6 +66,9 @@ final class DamagedFileTest {
                 "truck_id,address,price,driver/A,\"Via Roma, 12/Milano, 20121\",2.1, Rossi/B,x,2,a/",
                 "truck_id,price,notes/A,2,\"Call first/Doors 3, 4, 5\"/B,2,/",
                 "truck_id,price,notes/A,2,\"Call first/Chicago,IL,60601\"/B,2,/",
+                "truck_id,price,address,rating,hours,lat,lon/A,2,\"123 Main St/Chicago,IL,60601\",4,9,41,-87/B,2,/",
+                "truck_id,time,notes,lat,lon/A,1700000000,\"Call first/Doors 3,4,5\",41,-87/B,1700000000,,41,-87/",
+                "truck_id,time,notes,lat,lon/A,1700000000,\"a,b,c/d,e,f\",41,-87/B,1700000000,,41,-87/",
                 "truck_id,price,rating,notes/A,2,4,\"Size/48, 102, 110, inches\"/B,2,4,/",
                 "truck_id,price,rating,lat,lon,notes/A,2,4,41,-87,\"Call first/Load 42,000\"/B,2,4,41,-87,/"
             })
@@ -254,6 +257,7 @@ final class DamagedFileTest {
         for (List<String> values : Lists.cartesianProduct(firstCells, List.of(invalidCells), List.of(",", ", "))) {
             for (String template : List.of(
                     "truck_id,price,lat,lon,notes/A,%s,\"call/B,%s,53\"/",
+                    "truck_id,notes,price,lat,lon/A,\"call,wait,%2$s/B,tall,53\",3,42.5,-88.5/",
                     "truck_id,notes,price,lat,lon/A,\"call,%2$s/B,53\",3,42.5,-88.5/")) {
                 String text = template.formatted(values.get(0), values.get(1))
                         .replace(",", values.get(2))
