@@ -42,13 +42,6 @@ public final class TlsValidator {
             throw new IOException(
                     "the key %s must be an RSA key, or an EC key on P-256 or P-384".formatted(tls.privateKey()));
         }
-        for (X509Certificate certificate : chain) {
-            // The trust manager accepts these signatures only outside a handshake.
-            if (certificate.getSigAlgName().startsWith("Ed")) {
-                throw new IOException("the certificate %s has an %s signature, but must have an RSA or ECDSA signature"
-                        .formatted(tls.certificate(), certificate.getSigAlgName()));
-            }
-        }
         if (!isKeyPair(keyPair.privateKey(), chain[0].getPublicKey())) {
             throw new IOException(
                     "the key %s does not match the certificate %s".formatted(tls.privateKey(), tls.certificate()));
@@ -58,6 +51,7 @@ public final class TlsValidator {
                     .formatted(tls.certificate(), chain[0].getSubjectX500Principal(), TlsFiles.NODE_NAME));
         }
         X509TrustManager trustManager = Credentials.createTrustManager(tls.authorityCertificate());
+        requireSupportedSignatures(tls, chain, List.of(trustManager.getAcceptedIssuers()));
         try {
             // A node is both client and server of its own peer port. TLS 1.3 names no key exchange algorithm.
             trustManager.checkClientTrusted(chain, "UNKNOWN");
@@ -68,6 +62,21 @@ public final class TlsValidator {
                     "the certificate %s is not valid under the authority %s: %s"
                             .formatted(tls.certificate(), tls.authorityCertificate(), Throwables.getRootCause(e)),
                     e);
+        }
+    }
+
+    /** The trust manager accepts EdDSA only outside a handshake, which checks the chain up to its first trusted certificate. */
+    private static void requireSupportedSignatures(TlsFiles tls, X509Certificate[] chain, List<X509Certificate> trusted)
+            throws IOException {
+        for (X509Certificate certificate : chain) {
+            if (trusted.contains(certificate)) {
+                return;
+            }
+            if (certificate.getSigAlgName().startsWith("Ed")) {
+                throw new IOException("the certificate '%s' in %s has an %s signature instead of RSA or ECDSA"
+                        .formatted(
+                                certificate.getSubjectX500Principal(), tls.certificate(), certificate.getSigAlgName()));
+            }
         }
     }
 

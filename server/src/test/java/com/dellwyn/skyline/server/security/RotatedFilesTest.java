@@ -8,12 +8,12 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
 import java.util.Date;
-import java.util.List;
 import java.util.Locale;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -118,27 +118,45 @@ class RotatedFilesTest {
     @ParameterizedTest
     @ValueSource(strings = {"Ed25519", "Ed448"})
     void certificateWithAnEdwardsCurveSignatureIsRefused(String algorithm) throws Exception {
-        KeyPair authorityKeys = KeyPairGenerator.getInstance(algorithm).generateKeyPair();
-        var authorityName = new X500Name("CN=authority");
-        for (String fileName : List.of("ca", "node")) {
-            boolean isAuthority = fileName.equals("ca");
-            KeyPair keys = isAuthority ? authorityKeys : CertificateAuthority.generateKeys();
-            X509CertificateHolder certificate = new JcaX509v3CertificateBuilder(
-                            authorityName,
-                            BigInteger.valueOf(fileName.length()),
-                            Date.from(Instant.EPOCH),
-                            Date.from(Instant.now().plusSeconds(3_600)),
-                            isAuthority ? authorityName : new X500Name("CN=" + TlsFiles.NODE_NAME),
-                            keys.getPublic())
-                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority))
-                    .build(new JcaContentSignerBuilder(algorithm).build(authorityKeys.getPrivate()));
-            Credentials.writeIdentity(
-                    directory, fileName, new CertificateAuthority.Identity(certificate, keys.getPrivate()));
-        }
+        KeyPair rootKeys = KeyPairGenerator.getInstance(algorithm).generateKeyPair();
+        writeCertificate("ca", "root", rootKeys, "root", rootKeys, algorithm);
+        writeCertificate("node", TlsFiles.NODE_NAME, CertificateAuthority.generateKeys(), "root", rootKeys, algorithm);
 
         assertThatIOException()
                 .isThrownBy(() -> TlsValidator.validateNodeFiles(Credentials.getNodeTlsFiles(directory)))
-                .withMessageContainingAll("node.pem", algorithm, "RSA or ECDSA");
+                .withMessageContainingAll("node.pem", TlsFiles.NODE_NAME, algorithm, "RSA or ECDSA");
+    }
+
+    @Test
+    void trustedIntermediateMayHaveAnEdwardsCurveSignature() throws Exception {
+        KeyPair rootKeys = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+        KeyPair keys = CertificateAuthority.generateKeys();
+        writeCertificate("ca", "issuer", keys, "root", rootKeys, "Ed25519");
+        writeCertificate(
+                "node", TlsFiles.NODE_NAME, CertificateAuthority.generateKeys(), "issuer", keys, "SHA256withECDSA");
+        Files.write(
+                directory.resolve("node.pem"),
+                Files.readAllBytes(directory.resolve("ca.pem")),
+                StandardOpenOption.APPEND);
+
+        assertThatCode(() -> TlsValidator.validateNodeFiles(Credentials.getNodeTlsFiles(directory)))
+                .doesNotThrowAnyException();
+    }
+
+    private void writeCertificate(
+            String fileName, String subject, KeyPair keys, String issuer, KeyPair issuerKeys, String algorithm)
+            throws Exception {
+        X509CertificateHolder certificate = new JcaX509v3CertificateBuilder(
+                        new X500Name("CN=" + issuer),
+                        BigInteger.valueOf(fileName.length()),
+                        Date.from(Instant.EPOCH),
+                        Date.from(Instant.now().plusSeconds(3_600)),
+                        new X500Name("CN=" + subject),
+                        keys.getPublic())
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(fileName.equals("ca")))
+                .build(new JcaContentSignerBuilder(algorithm).build(issuerKeys.getPrivate()));
+        Credentials.writeIdentity(
+                directory, fileName, new CertificateAuthority.Identity(certificate, keys.getPrivate()));
     }
 
     private TokenTable loadTokens(String lines) throws IOException {
