@@ -52,4 +52,4 @@ The author of the export, a model, listed this limit. An even older backup resto
 
 **Cost.** Each removal beyond the table keeps about 130 bytes on every replica for good, by the layout, and counts against the limit of new trucks. With 40 partitions that starts at 960,000 removed ids. A cluster that uses new ids without end needs more memory in time, or a restore without those lines. Removals that earlier versions evicted are gone.
 
-**Tests.** `OldBackupTest` (`removalsBeyondTheTableHoldAndLoseNoTruckInAClusterThatWasRestoredSince` replaces the expected failure; the test of the bound now evicts under format 5), `FleetClientTest.exportListsEachExpiredRemovalOnce`, and `FleetSimulationTest`, which requires each removed truck once in every export. The model of `FleetSimulationTest` now remembers an expired removal, where it forgot it before.
+**Tests.** `OldBackupTest` (`removalsBeyondTheTableHoldAndLoseNoTruckInAClusterThatWasRestoredSince` replaces the expected failure; the test of the bound now evicts under format 5; `removalThatFormatFiveEvictedHoldsInAClusterThatWasRestoredSince` is expected to fail), `FleetClientTest.exportListsEachExpiredRemovalOnce`, and `FleetSimulationTest`, which requires each removed truck once in every export. The model of `FleetSimulationTest` now remembers an expired removal, where it forgot it before.

@@ -122,7 +122,6 @@ class OldBackupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an export lacks the times of deleted values", withExceptions = AssertionError.class)
     void replacedValueOfADeletedIncompleteTruckChangesNoTruckInAClusterThatWasRestoredSince() {
         Update backup = deleteReplacedValues();
         applyUpdate(TRUCK);
@@ -131,6 +130,127 @@ class OldBackupTest {
         importRow(newBackup);
 
         assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
+        assertThat(exportRow()).isEqualTo(newBackup);
+    }
+
+    @Test
+    void expiredRemovalCarriesTheTimeOfDeletedValuesThroughRestores() {
+        applyUpdate(REMOVAL);
+        expireTombstones();
+        Update backup = deleteReplacedValues();
+        List<Update> newBackup = exportFleet();
+
+        for (int round = 0; round < 2; round++) {
+            restoreCluster(exportFleet());
+            expireTombstonesAfter(Duration.ofMillis(1));
+
+            assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
+            assertThat(exportFleet()).isEqualTo(newBackup);
+        }
+    }
+
+    /** The late updates are older than the deleted values. */
+    @Test
+    void deletedValuesSupersedeALineOfLateUpdatesOnlyAfterTheirOwnDeletion() {
+        partition.nowMs = 500;
+        deleteReplacedValues();
+        applyUpdate(FieldUpdate.newBuilder().setPrice(1).setTimeMs(5).build());
+        Update older = exportRow();
+        applyUpdate(FieldUpdate.newBuilder().setPrice(2).setTimeMs(6).build());
+        Update newer = exportRow();
+        partition = new SimulatedPartition(0);
+
+        assertThat(importRow(older)).isEqualTo(Outcome.APPLIED);
+        assertThat(importRow(newer)).isEqualTo(Outcome.APPLIED);
+        assertThat(exportRow()).isEqualTo(newer);
+        expireTombstones();
+        assertThat(importRow(older)).isEqualTo(Outcome.SUPERSEDED);
+    }
+
+    @Test
+    void importedTimeOfDeletedValuesLosesNoTruck() {
+        partition.nowMs = 500;
+        deleteReplacedValues();
+        applyUpdate(PARTIAL_UPDATES.getLast());
+        restoreCluster(exportFleet());
+
+        importRow(createExportedTruck("T", 5));
+
+        assertThat(partition.state.getTrucks().getTruckCount()).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a deleted truck has no line in an export", withExceptions = AssertionError.class)
+    void deletedValuesHoldInAClusterThatWasRestoredBeforeTheTruckReturned() {
+        Update backup = deleteReplacedValues();
+        restoreCluster(exportFleet());
+
+        assertBackupCompletesNoTruck(backup);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an import deletes no value", withExceptions = AssertionError.class)
+    void deletedValuesHoldIfTheOlderBackupIsImportedFirst() {
+        Update backup = deleteReplacedValues();
+        applyUpdate(TRUCK);
+        Update newBackup = exportRow();
+        partition = new SimulatedPartition(0);
+
+        importRow(backup);
+        importRow(newBackup);
+
+        assertThat(exportRow().hasAvailable()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a directory keeps the last 24,000 times", withExceptions = AssertionError.class)
+    void deletedValuesHoldBeyondTheTable() {
+        Update backup = deleteReplacedValues();
+        expireUpdates(24_000, PARTIAL_UPDATES.getLast());
+
+        assertBackupCompletesNoTruck(backup);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedValuesHoldInATruckWithALoweredTime(boolean exportsWrongTime) {
+        partition.nowMs = Duration.ofHours(1_000).toMillis();
+        applyUpdate(FieldUpdate.newBuilder().setPrice(1).build());
+        Update wrongBackup = exportRow();
+        partition.nowMs = 100;
+        applyUpdate(FieldUpdate.newBuilder().setRating(2).setTimeMs(200).build());
+        Update correctedBackup = deleteReplacedValues();
+        assertThat(correctedBackup.getFieldTimesMs().hasLowered()).isTrue();
+
+        assertBackupCompletesNoTruck(exportsWrongTime ? wrongBackup : correctedBackup);
+    }
+
+    @Test
+    void timeOfDeletedValuesOutlastsALaterCorrectionAndAnotherRowSize() {
+        Update backup = deleteReplacedValues();
+        partition.nowMs = Duration.ofHours(1_000).toMillis();
+        applyUpdate(TRUCK.toBuilder()
+                .setEquipment(ByteString.copyFromUtf8("reefer"))
+                .build());
+        partition.nowMs = 2_000;
+        applyUpdate(FieldUpdate.newBuilder().setRating(2).setTimeMs(2_000).build());
+        partition.restartFromSnapshot();
+        Update expected = exportRow();
+        assertThat(expected.getFieldTimesMs().hasLowered()).isTrue();
+
+        assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
+        restoreCluster(exportFleet());
+        assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
+        assertThat(exportRow()).isEqualTo(expected);
+    }
+
+    private void assertBackupCompletesNoTruck(Update backup) {
+        partition.nowMs = 100_000;
+        applyUpdate(PARTIAL_UPDATES.getFirst());
+
+        importRow(backup);
+
+        assertThat(partition.state.getTrucks().getTruckCount()).isZero();
     }
 
     /** Returns a backup of an incomplete truck whose values were then replaced, and deleted with it. */
@@ -186,6 +306,21 @@ class OldBackupTest {
     }
 
     @Test
+    @ExpectedToFail(value = "format 5 kept no id of an evicted removal", withExceptions = AssertionError.class)
+    void removalThatFormatFiveEvictedHoldsInAClusterThatWasRestoredSince() {
+        partition.formatVersion = 5;
+        applyUpdate("T0", TRUCK.toBuilder().setTimeMs(5).build());
+        Update backup = exportRow();
+        expireRemovals(24_001);
+        partition.formatVersion = Formats.VERSION;
+        restoreCluster(exportFleet());
+
+        importRow(backup);
+
+        assertThat(partition.state.getTrucks().getTruckCount()).isZero();
+    }
+
+    @Test
     void removalsBeyondTheTableHoldAndLoseNoTruckInAClusterThatWasRestoredSince() {
         int truckCount = 25_500;
         expireRemovals(truckCount);
@@ -201,13 +336,7 @@ class OldBackupTest {
             assertThat(importRow(createExportedTruck("lost", 5))).isEqualTo(Outcome.APPLIED);
             assertThat(partition.state.getTrucks().getTruckCount()).isOne();
 
-            partition = new SimulatedPartition(0);
-            UpdateBatch.Builder lines = UpdateBatch.newBuilder().setSessionId(1);
-            backup.forEach(line -> lines.addOperations(Operation.newBuilder()
-                    .setTruckId(line.getTruckIdBytes())
-                    .setGrant(Grant.newBuilder().setEpoch(1))
-                    .addUpdates(UpdateValidator.validateUpdate(line, 0))));
-            partition.executeBatch(lines);
+            restoreCluster(backup);
             scanAfter(Duration.ofMillis(1));
             assertThat(Set.copyOf(exportFleet()).equals(Set.copyOf(backup))).isTrue();
         }
@@ -454,17 +583,21 @@ class OldBackupTest {
 
     /** Removes truck T0 at the time 10, T1 at 11, and so on. */
     private void expireRemovals(int truckCount) {
+        expireUpdates(truckCount, REMOVAL);
+    }
+
+    private void expireUpdates(int truckCount, FieldUpdate update) {
         List<Operation.Builder> operations = IntStream.range(0, truckCount)
                 .mapToObj(index -> Operation.newBuilder().setTruckId(ByteString.copyFromUtf8("T" + index)))
                 .toList();
-        UpdateBatch.Builder removals = UpdateBatch.newBuilder().setSessionId(1);
+        UpdateBatch.Builder batch = UpdateBatch.newBuilder().setSessionId(1);
         for (int index = 0; index < truckCount; index++) {
-            removals.addOperations(operations
+            batch.addOperations(operations
                     .get(index)
-                    .setGrant(Grant.newBuilder().setEpoch(1))
-                    .addUpdates(REMOVAL.toBuilder().setTimeMs(index + 10)));
+                    .setGrant(Grant.newBuilder().setEpoch(1).setSequence(partition.state.getSequence()))
+                    .addUpdates(update.toBuilder().setTimeMs(index + 10)));
         }
-        partition.executeBatch(removals);
+        partition.executeBatch(batch);
         scanAfter(Duration.ofHours(50));
     }
 
@@ -481,6 +614,17 @@ class OldBackupTest {
         Update.Builder truck = TestUpdates.createTruck(truckId, 0).setObservedAtMs(timeMs);
         truck.getFieldTimesMsBuilder().setFullUpdate(timeMs);
         return truck.build();
+    }
+
+    /** Replaces the partition with a new one that has imported {@code backup}. */
+    private void restoreCluster(List<Update> backup) {
+        UpdateBatch.Builder lines = UpdateBatch.newBuilder().setSessionId(1);
+        backup.forEach(line -> lines.addOperations(Operation.newBuilder()
+                .setTruckId(line.getTruckIdBytes())
+                .setGrant(Grant.newBuilder().setEpoch(1))
+                .addUpdates(UpdateValidator.validateUpdate(line, 0))));
+        partition = new SimulatedPartition(0);
+        partition.executeBatch(lines);
     }
 
     private List<Update> exportFleet() {

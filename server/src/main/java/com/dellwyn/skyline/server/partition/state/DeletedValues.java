@@ -8,9 +8,9 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 
 /**
- * The newest time of each incomplete truck that this directory has deleted. Grants carry it to the truck's next row, so that
- * no backup restores the deleted values. Unlike a removal, it supersedes no plain update and no exported complete truck:
- * the deleted values may have been only the positions of a truck that a restore has yet to bring.
+ * The newest time of each incomplete truck that this directory has deleted. Grants carry it to the truck's next row, and
+ * exports to a restored cluster, so that no backup restores the deleted values. Unlike a removal, it supersedes no plain update
+ * and no exported complete truck: the deleted values may have been only the positions of a truck that a restore has yet to bring.
  */
 final class DeletedValues {
     /** Stray ids must not take memory without a limit. */
@@ -21,24 +21,42 @@ final class DeletedValues {
     /** In the order of deletion. */
     private final Long2LongLinkedOpenHashMap timesMsByHash = new Long2LongLinkedOpenHashMap();
 
-    /** Returns whether the tombstone {@code row} has values that no removal will supersede. */
-    static boolean hasValues(byte[] row) {
-        return !Rows.isRemoved(row) && Rows.getFieldMask(row) != 0;
+    /**
+     * Returns the time that remains after the deletion of {@code tombstone}, or {@link Rows#NEVER_MS}. It rises strictly with
+     * each deletion of values, so an export's copy of it shows whether the export precedes that.
+     */
+    static long computeTimeMs(byte[] tombstone) {
+        long previousMs = Rows.getDeletedValuesTimeMs(tombstone);
+        return Rows.isRemoved(tombstone) || Rows.getFieldMask(tombstone) == 0
+                ? previousMs
+                : Math.min(Math.max(Rows.getNewestTimeMs(tombstone), previousMs + 1), Rows.MAX_TIME_MS);
     }
 
-    /** Returns whether {@code update} is the export of an incomplete truck, with nothing newer than what {@code row} lost. */
+    /** Returns {@code row} with the time of the exported {@code update}, which is {@code row} itself if nothing changes. */
+    static byte[] importTime(byte[] row, FieldUpdate update) {
+        return update.hasTimes() ? Rows.withDeletedValuesTimeMs(row, getExportedTimeMs(update)) : row;
+    }
+
+    private static long getExportedTimeMs(FieldUpdate update) {
+        return update.getTimes().hasDeletedValuesMs() ? update.getTimes().getDeletedValuesMs() : Rows.NEVER_MS;
+    }
+
+    /** Returns whether {@code update} is an export of an incomplete truck from before the deletion that {@code row} records. */
     static boolean supersedesBackup(byte[] row, FieldUpdate update) {
         return update.hasTimes()
                 && !update.getRemove()
                 && !UpdateRules.isComplete(update)
+                && getExportedTimeMs(update) < Rows.getDeletedValuesTimeMs(row)
                 && update.getTimes().getRemovalMs() <= Rows.getRemovalTimeMs(row)
-                && Longs.max(UpdateRules.getAllTimesMs(update)) <= Rows.getDeletedValuesTimeMs(row);
+                && (Longs.max(UpdateRules.getAllTimesMs(update)) <= Rows.getDeletedValuesTimeMs(row)
+                        || FutureTimes.precedesFence(update, row));
     }
 
     void recordTombstone(byte[] row) {
-        if (hasValues(row)) {
+        long timeMs = computeTimeMs(row);
+        if (timeMs != Rows.NEVER_MS) {
             long hash = TruckIds.computeHash(Rows.getId(row));
-            timesMsByHash.putAndMoveToLast(hash, Math.max(timesMsByHash.get(hash), Rows.getNewestTimeMs(row)));
+            timesMsByHash.putAndMoveToLast(hash, Math.max(timesMsByHash.get(hash), timeMs));
             if (timesMsByHash.size() > MAX_TRUCK_COUNT) {
                 timesMsByHash.removeFirstLong();
             }

@@ -53,10 +53,7 @@ final class ExpiredRemovals {
         Rows.setFlag(row, Rows.EVICTION_FENCE_FLAG, Rows.hasFlag(tombstone, Rows.EVICTION_FENCE_FLAG));
         Rows.setStoredAgeMs(row, Rows.getStoredAgeMs(tombstone));
         Rows.setPositionAgeMs(row, OVERFLOW_AGE_MS);
-        if (DeletedValues.hasValues(tombstone)) {
-            Rows.raiseDeletedValuesTimeMs(row, Rows.getNewestTimeMs(tombstone));
-        }
-        return row;
+        return Rows.withDeletedValuesTimeMs(row, DeletedValues.computeTimeMs(tombstone));
     }
 
     /** Returns whether {@code row} is from {@link #createOverflowRow}, and still has only an expired removal. */
@@ -93,15 +90,21 @@ final class ExpiredRemovals {
             fencesMsByHash.keySet().retainAll(timesMsByHash.keySet());
         }
         if (formatVersion > FormatFour.VERSION && hasRemoval(Rows.getId(row))) {
-            appendRecord(Rows.getId(row), hash);
+            appendRecord(
+                    Rows.getId(row),
+                    hash,
+                    formatVersion > FormatFive.VERSION ? DeletedValues.computeTimeMs(row) : NEVER_MS);
         }
     }
 
-    private void appendRecord(ByteString id, long hash) {
+    private void appendRecord(ByteString id, long hash, long deletedValuesMs) {
         ExpiredRemoval.Builder removal =
                 ExpiredRemoval.newBuilder().setTruckId(id).setTimeMs(timesMsByHash.get(hash));
         if (fencesMsByHash.containsKey(hash)) {
             removal.setBackupFenceMs(fencesMsByHash.get(hash));
+        }
+        if (deletedValuesMs != NEVER_MS) {
+            removal.setDeletedValuesMs(deletedValuesMs);
         }
         records.appendRecord(removal.build());
         if (records.getRecordCount() >= timesMsByHash.size() + EVICTION_COUNT) {
@@ -121,6 +124,9 @@ final class ExpiredRemovals {
             Grant.Builder grant = Grant.newBuilder().setExpiredRemovalMs(removal.getTimeMs());
             if (removal.hasBackupFenceMs()) {
                 grant.setBackupFenceMs(removal.getBackupFenceMs());
+            }
+            if (removal.hasDeletedValuesMs()) {
+                grant.setDeletedValuesMs(removal.getDeletedValuesMs());
             }
             return createFirstRow(removal.getTruckId(), grant.build(), 0);
         });
@@ -165,10 +171,7 @@ final class ExpiredRemovals {
             Rows.setBackupFenceMs(row, grant.getEvictedRemovalMs());
             Rows.setFlag(row, Rows.EVICTION_FENCE_FLAG, true);
         }
-        if (grant.hasDeletedValuesMs()) {
-            Rows.raiseDeletedValuesTimeMs(row, grant.getDeletedValuesMs());
-        }
-        return row;
+        return grant.hasDeletedValuesMs() ? Rows.withDeletedValuesTimeMs(row, grant.getDeletedValuesMs()) : row;
     }
 
     long getByteCount() {

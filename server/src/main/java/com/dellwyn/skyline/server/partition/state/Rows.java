@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
  *       the version (8 bytes), the time of each {@link Field} but the fixes (6 each), the time of the newest full update
  *       (6) and of the newest removal (6), the stored age (6), the position's age (6), the verified time (6), the
  *       backup fence (6), the import mask (1) and the flags (1). A field without a value has the time {@link #NEVER_MS}, and is zero or empty.
+ *       Only a row with a time of {@link DeletedValues} has that (8) between the record and the trailer.
  *   <li>A pointer: only a record without fixes. The criteria hold the age, and the time of the fixes holds the owner.
  * </ul>
  */
@@ -46,7 +47,7 @@ public final class Rows {
     /** The tombstone of the removal has expired. It still supersedes older values, but partial updates end it. */
     static final int REMOVAL_EXPIRED_FLAG = 16;
 
-    /** The backup fence is the newest removal that the directory had evicted at the row's creation, or {@link #getDeletedValuesTimeMs}. */
+    /** The backup fence is the newest removal that the directory had evicted at the row's creation. */
     static final int EVICTION_FENCE_FLAG = 32;
 
     /** Some time of the row was read from a server's clock. With {@link #WRONG_TIMES_MARKED_FLAG}: since that was set. */
@@ -57,6 +58,7 @@ public final class Rows {
 
     static final int MAX_EQUIPMENT_BYTES = 32;
     static final int TRAILER_BYTES = 76;
+    static final int DELETED_VALUES_TIME_BYTES = Long.BYTES;
     static final byte[] NO_EQUIPMENT = {};
 
     private static final int TIME_BYTES = 6;
@@ -88,9 +90,10 @@ public final class Rows {
     /** Allocates a row with the id, the times and the trailer of {@code previous}. The caller must then set the fixes. */
     static byte[] allocateSuccessor(byte[] previous, byte[] equipment, long criteria, int fixCount) {
         byte[] id = Arrays.copyOfRange(previous, TruckRecord.ID_OFFSET, TruckRecord.getIdEnd(previous, 0));
+        int suffixBytes = previous.length - TruckRecord.getByteCount(previous);
         byte[] row = TruckRecord.allocate(
-                id, equipment, criteria, TruckRecord.getFixTimeMs(previous), fixCount, TRAILER_BYTES);
-        System.arraycopy(previous, previous.length - TRAILER_BYTES, row, row.length - TRAILER_BYTES, TRAILER_BYTES);
+                id, equipment, criteria, TruckRecord.getFixTimeMs(previous), fixCount, suffixBytes);
+        System.arraycopy(previous, previous.length - suffixBytes, row, row.length - suffixBytes, suffixBytes);
         return row;
     }
 
@@ -249,19 +252,23 @@ public final class Rows {
         writeTime(row, BACKUP_FENCE_INDEX, timeMs);
     }
 
-    /**
-     * Returns the time of {@link DeletedValues}, or {@link #NEVER_MS}. It is stored as an eviction fence below every time, so
-     * any other fence takes precedence.
-     */
+    /** Returns the time of {@link DeletedValues}, or {@link #NEVER_MS}. */
     static long getDeletedValuesTimeMs(byte[] row) {
-        return Math.max(NEVER_MS, NEVER_MS - 1 - getBackupFenceMs(row));
+        return row.length - TruckRecord.getByteCount(row) > TRAILER_BYTES
+                ? (long) LONG.get(row, TruckRecord.getByteCount(row))
+                : NEVER_MS;
     }
 
-    static void raiseDeletedValuesTimeMs(byte[] row, long timeMs) {
-        if (getBackupFenceMs(row) <= NEVER_MS && timeMs > getDeletedValuesTimeMs(row)) {
-            setBackupFenceMs(row, NEVER_MS - 1 - timeMs);
-            setFlag(row, EVICTION_FENCE_FLAG, true);
+    /** Returns a copy of {@code row} with {@code timeMs}, or {@code row} itself if it has at least that time. */
+    static byte[] withDeletedValuesTimeMs(byte[] row, long timeMs) {
+        if (timeMs <= getDeletedValuesTimeMs(row)) {
+            return row;
         }
+        int recordBytes = TruckRecord.getByteCount(row);
+        byte[] raised = Arrays.copyOf(row, recordBytes + DELETED_VALUES_TIME_BYTES + TRAILER_BYTES);
+        System.arraycopy(row, row.length - TRAILER_BYTES, raised, raised.length - TRAILER_BYTES, TRAILER_BYTES);
+        LONG.set(raised, recordBytes, timeMs);
+        return raised;
     }
 
     /** Returns which times came from an export or were found wrong, with one bit for each index of {@link #getAllTimesMs}. */
