@@ -186,6 +186,8 @@ export class UpdateWriter {
       if (clusterTimeMs) {
         this.#clockOffsetMs = clusterTimeMs - performance.now();
       }
+      // A browser sends a request again if its reused connection fails, and shows only the second response.
+      pending.mayBeApplied ||= error?.code === "RESOURCE_EXHAUSTED" && isBrowser();
       // Attempts with different send times could both apply.
       const isFinal = clusterTimeMs && pending.mayBeApplied && pending.firstSentAtMs !== 0;
       const delayMs = error && this.#gateways.findRetryDelayMs(error.code, pending.attemptCount, pending.deadlineMs);
@@ -241,6 +243,10 @@ export class UpdateWriter {
     }
     this.#sendBatches();
   }
+}
+
+function isBrowser() {
+  return globalThis.navigator?.userAgent?.startsWith("Mozilla/") ?? false;
 }
 
 /**

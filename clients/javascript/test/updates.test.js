@@ -110,3 +110,23 @@ test("the attempt timeout doubles only after timeouts", async (context) => {
   const expectedMs = [60_000, 60_000, 60_000, 120_000, 120_000];
   assert.deepEqual(timeoutsMs, [...expectedMs, ...expectedMs]);
 });
+
+for (const [userAgent, expectedCode] of [
+  ["Mozilla/5.0", "UNKNOWN"],
+  ["Node.js/22", "RESOURCE_EXHAUSTED"],
+]) {
+  test(`an update that is refused until its timeout ends with ${expectedCode} in ${userAgent}`, async (context) => {
+    const descriptor = Object.getOwnPropertyDescriptor(globalThis, "navigator") ?? { value: undefined };
+    Object.defineProperty(globalThis, "navigator", { value: { userAgent }, configurable: true });
+    context.after(() => Object.defineProperty(globalThis, "navigator", descriptor));
+    const newClient = createClient({ timeoutMs: 1 });
+    context.after(() => newClient.close());
+    const error = { code: "RESOURCE_EXHAUSTED", message: "injected" };
+    context.mock.method(globalThis, "fetch", async () => Response.json({ error }, { status: 429 }));
+
+    const result = await newClient.submitUpdate(createTruck("js-resent", "a"));
+
+    assert.equal(result.error?.code, expectedCode);
+    assert.match(result.error.message, /injected/);
+  });
+}
