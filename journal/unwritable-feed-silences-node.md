@@ -15,6 +15,6 @@ A replica that could not store its leader's snapshot had the same cycle in the s
 `/readyz` names storage as the cause.
 
 **Cost.** None without the fault. With it, the node stays unready and gets no replica or leadership, even if only one partition's directory is broken. A restart forgets the failure, which costs one more round of moves.
-A disk with room for the probe, but not for a snapshot, is still tried again after each replacement.
+A disk with room for the probe, but not for a snapshot, is still tried again, with a [backoff](full-feed-volume-cycles.md).
 
 **Test.** `UnopenedFeedTest`. Its second and third case fail without the second fix.

@@ -53,6 +53,7 @@ final class LocalReplicas {
     private final NodeRuntime runtime;
     private final MembershipExchange memberships;
     private final Map<Integer, RemovalCheck> removalChecks = new HashMap<>();
+    private final StorageRetryBackoff retryBackoff = new StorageRetryBackoff();
 
     /** The groups that have state on disk, and that this process has not opened yet. */
     private final Set<Integer> unopenedGroupIds = ConcurrentHashMap.newKeySet();
@@ -188,10 +189,16 @@ final class LocalReplicas {
     }
 
     private void recheckStorage(int partition) {
+        if (!retryBackoff.isRetryDue(runtime.getMonotonicMs())) {
+            return;
+        }
         try {
             roles.checkStorageWritable(partition);
             openFailures.remove(partition);
             LOG.info("The files of group {} can be written again", partition);
+            if (findFailures().isEmpty()) {
+                retryBackoff.recordRetry(runtime.getMonotonicMs());
+            }
         } catch (IOException exception) {
             openFailures.put(partition, describeOpenFailure(exception));
         }
@@ -199,6 +206,10 @@ final class LocalReplicas {
 
     private static String describeOpenFailure(@Nullable IOException cause) {
         return "the replica cannot be opened: " + cause;
+    }
+
+    private static String describeRepeatedFailure(String failure, long delayMs) {
+        return failure + " (a repeated failure, so the node retries after " + delayMs / 1000 + " s or a restart)";
     }
 
     /** A partition that cannot be opened must not stop the node's reports or its other replicas. */
@@ -225,7 +236,8 @@ final class LocalReplicas {
                 LOG.info("Deleting the replica of group {}, which has moved to other nodes", groupId);
                 String failure = getReplica(groupId).getFailure();
                 if (failure != null && groupId != ReplicaHost.CONTROL_GROUP_ID) {
-                    openFailures.put(groupId, failure);
+                    long delayMs = retryBackoff.recordDeletion(runtime.getMonotonicMs());
+                    openFailures.put(groupId, delayMs == 0 ? failure : describeRepeatedFailure(failure, delayMs));
                 }
                 deleteReplica(groupId);
             }

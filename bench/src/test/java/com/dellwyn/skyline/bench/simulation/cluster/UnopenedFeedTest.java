@@ -104,6 +104,39 @@ final class UnopenedFeedTest {
         });
     }
 
+    /** Like a full volume, on which the deletion of the failed replica frees just enough for the probe. */
+    @Test
+    void nodeThatPassesEachProbeAndFailsAgainGetsItsNextReplicaAfterABackoff() {
+        SeedRunner.runSeed(1, simulation -> {
+            OperatedCluster operator = new OperatedCluster(simulation, 3);
+            operator.cluster.start();
+            operator.storeFleetUntilSnapshots(1);
+            operator.startNodes(List.of(4));
+            Path directory = operator.getMachine(4).getDisk().getDirectory().resolve("raft/snapshots");
+            operator.waitUntil("the snapshot directory", () -> Files.exists(directory));
+            simulation.expectError("NoSuchFileException: " + directory);
+
+            for (int backoffSeconds : List.of(0, 30, 60)) {
+                assertThatNoException().isThrownBy(() -> Files.delete(directory));
+                operator.waitUntil("the report", () -> reportsFailure(operator));
+                operator.waitUntil("the moves", () -> !hostsPartition(operator, 4));
+                simulation.runFor(Duration.ofSeconds(5));
+                assertThatNoException().isThrownBy(() -> Files.createDirectory(directory));
+
+                if (backoffSeconds > 0) {
+                    assertThat(simulation.runUntil(
+                                    () -> !reportsFailure(operator), Duration.ofSeconds(backoffSeconds - 10)))
+                            .as("the failure has ended before the backoff of %d s", backoffSeconds)
+                            .isFalse();
+                }
+                assertThat(simulation.runUntil(() -> !reportsFailure(operator), Duration.ofSeconds(10)))
+                        .as("the failure has ended after the backoff of %d s", backoffSeconds)
+                        .isTrue();
+            }
+            waitUntilRepaired(operator);
+        });
+    }
+
     private static void waitUntilRepaired(OperatedCluster operator) {
         operator.waitUntil("a new replica", () -> hostsPartition(operator, 4));
         operator.waitUntil("the end of the moves", () -> operator.cluster.findPendingWork() == null);
