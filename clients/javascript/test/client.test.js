@@ -44,7 +44,10 @@ async function waitUntil(condition) {
   }
 }
 
-test("batches any number of updates, and a bad one fails alone", async () => {
+test("batches any number of updates, and a bad one fails alone", async (context) => {
+  // After an attempt that timed out, the bad update rightly ends with UNKNOWN.
+  const batchClient = createClient({ attemptTimeoutMs: 90_000 });
+  context.after(() => batchClient.close());
   const updates = Array.from({ length: 12_000 }, (_, index) =>
     createTruck("js-batch", String(index % 1000), {
       price_per_mile: index / 1000,
@@ -53,7 +56,7 @@ test("batches any number of updates, and a bad one fails alone", async () => {
   );
   updates[1].rating = 6;
   updates[7000].rating = NaN;
-  const results = await client.applyUpdates(updates);
+  const results = await batchClient.applyUpdates(updates);
 
   assert.deepEqual(
     results.map((result) => result.truck_id),

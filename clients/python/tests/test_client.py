@@ -52,7 +52,9 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         ]
         updates[1]["rating"] = 6
         updates[7000]["rating"] = math.nan
-        results = await self.client.apply_updates(updates)
+        # After an attempt that timed out, the bad update rightly ends with UNKNOWN.
+        client = await self.enterAsyncContext(create_client(attempt_timeout_seconds=TIMEOUT_SECONDS))
+        results = await client.apply_updates(updates)
 
         self.assertEqual([result["truck_id"] for result in results], [update["truck_id"] for update in updates])
         codes_by_index = {index: result["error"]["code"] for index, result in enumerate(results) if "error" in result}

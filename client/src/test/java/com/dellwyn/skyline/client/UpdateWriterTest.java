@@ -280,7 +280,7 @@ final class UpdateWriterTest {
                 .containsOnly(requests.getFirst().getWriterId());
     }
 
-    /** The system clock steps back by an hour whenever it is read, and the cluster's by a day after the second update. */
+    /** The cluster's clock steps back by a day after the second update. */
     @Test
     void numbersRiseWhenTheClusterClockStepsBackAndGivenTimesStay() {
         long dayMs = Duration.ofDays(1).toMillis();
