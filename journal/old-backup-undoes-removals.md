@@ -51,5 +51,6 @@ The author of the export, a model, listed this limit. An even older backup resto
 | Evict when memory is short | The same wrong answer, at a moment that no operator chooses. |
 
 **Cost.** Each removal beyond the table keeps about 130 bytes on every replica for good, by the layout, and counts against the limit of new trucks. With 40 partitions that starts at 960,000 removed ids. A cluster that uses new ids without end needs more memory in time, or a restore without those lines. Removals that earlier versions evicted are gone.
+A model tester replaced 25,000 trucks every 50 hours on a node of 256 MB with 2 partitions. It refused new trucks after about 350,000 ids, where 0.5.0 took all 550,000.
 
 **Tests.** `OldBackupTest` (`removalsBeyondTheTableHoldAndLoseNoTruckInAClusterThatWasRestoredSince` replaces the expected failure; the test of the bound now evicts under format 5; `removalThatFormatFiveEvictedHoldsInAClusterThatWasRestoredSince` is expected to fail), `FleetClientTest.exportListsEachExpiredRemovalOnce`, and `FleetSimulationTest`, which requires each removed truck once in every export. The model of `FleetSimulationTest` now remembers an expired removal, where it forgot it before.
