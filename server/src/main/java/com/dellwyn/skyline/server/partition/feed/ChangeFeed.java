@@ -243,7 +243,7 @@ public final class ChangeFeed {
             return;
         }
         if (copiedSegment == null || !canAppend(copiedSegment, after)) {
-            copiedSegment = createSegment(after, nanoClock.getAsLong());
+            copiedSegment = FeedSegment.createSegment(files.getPath(after), disk, after, nanoClock.getAsLong());
             segments.put(after, copiedSegment);
             if (segments.lastKey() == after) {
                 // The copy would hide later blocks of the active segment.
@@ -384,16 +384,12 @@ public final class ChangeFeed {
         if (activeSegment == null
                 || !canAppend(activeSegment, previousSequence)
                 || nowNanos - activeSinceNanos >= SEGMENT_NANOS) {
-            activeSegment = createSegment(previousSequence, nowNanos);
+            activeSegment =
+                    FeedSegment.createSegment(files.getPath(previousSequence), disk, previousSequence, nowNanos);
             activeSinceNanos = nowNanos;
             segments.put(previousSequence, activeSegment);
         }
         activeSegment.appendBlocks(FeedBlocks.encodeEntries(entries), nowNanos);
-    }
-
-    private FeedSegment createSegment(long startSequence, long nowNanos) throws IOException {
-        files.recreateDeletedDirectory();
-        return FeedSegment.createSegment(files.getPath(startSequence), disk, startSequence, nowNanos);
     }
 
     private boolean canAppend(FeedSegment segment, long previousSequence) {

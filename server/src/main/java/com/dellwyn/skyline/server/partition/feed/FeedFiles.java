@@ -76,15 +76,6 @@ public record FeedFiles(Path directory, String clusterId, int partition) {
         }
     }
 
-    /** Does not create the data directory, which is two levels up: without it, the node's writes must keep failing. */
-    void recreateDeletedDirectory() throws IOException {
-        if (Files.notExists(directory)
-                && Files.isDirectory(directory.resolve("../..").normalize())) {
-            LOG.warn("Creating {} again, which was deleted with its changes", directory);
-            openFiles();
-        }
-    }
-
     void deleteDirectory() throws IOException {
         if (Files.exists(directory)) {
             for (Path file : listEntries()) {

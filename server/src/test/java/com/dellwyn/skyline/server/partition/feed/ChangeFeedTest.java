@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest {
     private static final class FailingDisk implements Disk {
@@ -410,43 +411,14 @@ class ChangeFeedTest {
         assertThat(readSequences(feed, start, start + 10)).isEqualTo(listSequences(start, start + 10));
     }
 
-    @ParameterizedTest
-    @CsvSource({"data/feed/0", "data/feed"})
-    void writeCreatesADeletedDirectoryAgain(String deletedName) throws IOException {
-        feed = openFeed("data/feed/0");
-        addEntries(feed, 0, 10);
-        Files.move(directory.resolve(deletedName), directory.resolve("moved"));
-
-        queueEntries(feed, 10, 20, 1);
-        feed.flushEntries();
-        addEntries(feed, 20, 30);
-
-        assertThat(feed.readPage(0, 30).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
-        assertThat(feed.getGapCount()).isPositive();
-        assertThat(directory.resolve("data/feed/0/format-3")).exists();
-        assertThat(readSequences(openFeed("data/feed/0"), 10, 30)).isEqualTo(listSequences(10, 30));
-    }
-
     @Test
-    void repairCreatesADeletedDirectoryAgain() throws IOException {
-        ChangeFeed source = openFeed("second");
-        addEntries(source, 0, 10);
+    @ExpectedToFail(value = "only the opening of a feed creates its directory", withExceptions = AssertionError.class)
+    void writeSucceedsAfterTheDirectoryWasDeleted() throws IOException {
         Files.move(directory.resolve("first"), directory.resolve("moved"));
-
-        assertThatNoException().isThrownBy(() -> feed.fillGap(0, source.readPage(0, 10)));
-
-        assertThat(readSequences(openFeed("first"), 0, 10)).isEqualTo(listSequences(0, 10));
-    }
-
-    @Test
-    void writeCreatesNoDeletedDataDirectory() throws IOException {
-        feed = openFeed("data/feed/0");
-        Files.move(directory.resolve("data"), directory.resolve("moved"));
 
         queueEntries(feed, 0, 10, 1);
 
-        assertThatIOException().isThrownBy(feed::syncEntries);
-        assertThat(directory.resolve("data")).doesNotExist();
+        assertThatNoException().isThrownBy(feed::syncEntries);
     }
 
     private ChangeFeed openFeed(String name) throws IOException {
