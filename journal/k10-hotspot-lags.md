@@ -132,3 +132,18 @@ The command above, alternating. No verified answer was wrong; a run verified 4 t
 
 All three maxima over 2 s are in the 5 s in which a successor got its first own cut. The two worst runs were over 2 s in most other windows too. The new build's contended run was the worst despite less host wait,
 and one run cannot rule out a regression.
+
+## Version 0.6.0
+
+The same command, alternating. No verified answer was wrong; a run verified 13 to 30. No change of this version aimed at this workload.
+
+| build | seed | host wait, s | load held | freshness p99 / max, ms | queries reset | updates failed | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 92001 | 123 | **no** | 519 / **3,798** | 41 | 28 | 19.1 |
+| a3ae3925 | 92001 | 3 | yes | 232 / 407 | 0 | 0 | 17.3 |
+| 0.5.0 | 92002 | 9 | yes | 236 / 537 | 0 | 0 | 17.9 |
+| a3ae3925 | 92002 | 129 | yes | 578 / **2,863** | 319 | 0 | 20.2 |
+| 0.5.0 | 92003 | 18 | yes | 243 / 747 | 0 | 0 | 18.2 |
+| a3ae3925 | 92003 | 12 | yes | 241 / 678 | 0 | 0 | 18.2 |
+
+In both series, every run with at most 42 s of host wait stayed within 1.1 s, and every run with at least 123 s missed the 2 s.
