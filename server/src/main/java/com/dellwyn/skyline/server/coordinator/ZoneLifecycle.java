@@ -119,6 +119,11 @@ final class ZoneLifecycle {
         backlog = new BacklogMeter(services.runtime()::getMonotonicNs);
         int partitionCount = services.views().get().getPartitionCount();
         memory = shared.admission().openAccount();
+        // The first own cut of the zone, or its failure, would discard these standbys too.
+        memory.setStandbyReleaser(() -> {
+            shared.standbys().discardEndedWithoutReaders(key);
+            shared.admission().setStandbyBytes(shared.standbys().estimateBytes());
+        });
         feed = new ZoneFeed(key, shared.links(), backlog, memory, services.meters());
         zone = new Zone(
                 ZoneKeys.getTile(key),

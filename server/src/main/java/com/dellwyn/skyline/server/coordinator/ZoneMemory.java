@@ -122,6 +122,7 @@ final class ZoneMemory {
 
         private volatile Usage usage = Usage.NONE;
         private volatile boolean isLoading;
+        private volatile Runnable standbyReleaser = () -> {};
 
         /** This account's part of {@code usedBytes}: the usage with its reservation, and at least {@code expectedBytes}. */
         private volatile long chargedBytes;
@@ -137,6 +138,14 @@ final class ZoneMemory {
 
         /** What the batches would have taken with the first one that did not fit, or 0. */
         private volatile long refusedQueueBytes;
+
+        /**
+         * {@code releaser} runs before the zone would fail at the transient limit or for lack of contiguous memory, on any thread.
+         * It must not block, and calls {@link #setStandbyBytes} after it has discarded standbys.
+         */
+        void setStandbyReleaser(Runnable releaser) {
+            standbyReleaser = releaser;
+        }
 
         /** Charges at least {@code byteCount} bytes, under the limit for loading zones, until {@link #finishLoading}. */
         void startLoading(long byteCount) {
@@ -163,7 +172,7 @@ final class ZoneMemory {
                 return true;
             }
             if (queuedBytes + byteCount > MAX_EXEMPT_QUEUE_HEAP_SHARE * heapBytes
-                    && exceedsTransientLimit(getUsedBytes() + byteCount)) {
+                    && !tryFitTransientLimit(getUsedBytes() + byteCount)) {
                 refuseBatches(byteCount);
                 return false;
             }
@@ -234,9 +243,7 @@ final class ZoneMemory {
         public void reserveArray(long arrayBytes, long otherBytes) {
             reserveBytes(arrayBytes + otherBytes);
             long zoneBytes = getUsedBytes() - chargedBytes + usage.getTotalBytes() + otherBytes;
-            if (arrayBytes > MAX_EXEMPT_GROWTH_HEAP_SHARE * heapBytes
-                    && !generations.canAllocateArray(
-                            arrayBytes, zoneBytes + standbyBytes + partitionBytes.getAsLong())) {
+            if (arrayBytes > MAX_EXEMPT_GROWTH_HEAP_SHARE * heapBytes && !tryFitArray(arrayBytes, zoneBytes)) {
                 LimitExceededException failure = createFailure(
                         zoneBytes + arrayBytes,
                         "has no contiguous memory for an array of %d MB".formatted(arrayBytes >> 20));
@@ -298,9 +305,32 @@ final class ZoneMemory {
 
         private void requireWithinTransientLimit(long totalBytes) {
             if (chargedBytes - tickStartBytes > MAX_EXEMPT_GROWTH_HEAP_SHARE * heapBytes
-                    && exceedsTransientLimit(totalBytes)) {
+                    && !tryFitTransientLimit(totalBytes)) {
                 throw createFailure(totalBytes, "grows");
             }
+        }
+
+        /** Returns whether {@code totalBytes} is within the transient limit, if necessary after the release of standbys. */
+        private boolean tryFitTransientLimit(long totalBytes) {
+            if (!exceedsTransientLimit(totalBytes)) {
+                return true;
+            }
+            standbyReleaser.run();
+            return !exceedsTransientLimit(totalBytes);
+        }
+
+        /** The same for an array of {@code arrayBytes}. A second check can cost a full collection, so it needs freed memory. */
+        private boolean tryFitArray(long arrayBytes, long zoneBytes) {
+            long initialStandbyBytes = standbyBytes;
+            if (canAllocateArray(arrayBytes, zoneBytes)) {
+                return true;
+            }
+            standbyReleaser.run();
+            return standbyBytes < initialStandbyBytes && canAllocateArray(arrayBytes, zoneBytes);
+        }
+
+        private boolean canAllocateArray(long arrayBytes, long zoneBytes) {
+            return generations.canAllocateArray(arrayBytes, zoneBytes + standbyBytes + partitionBytes.getAsLong());
         }
 
         private void requireWithinLimit(long totalBytes, double heapShare, String predicate) {

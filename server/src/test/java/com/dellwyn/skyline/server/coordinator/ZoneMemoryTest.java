@@ -160,6 +160,46 @@ class ZoneMemoryTest {
     }
 
     @Test
+    void standbyIsReleasedOnlyIfItsZoneWouldFail() {
+        AtomicLong releaseCount = new AtomicLong();
+        memory.setStandbyBytes(100 * MB);
+        large.setStandbyReleaser(() -> {
+            releaseCount.incrementAndGet();
+            memory.setStandbyBytes(40 * MB);
+        });
+        large.checkUsage(new Usage(600 * MB, 0, 0));
+        large.reserveBytes(240 * MB);
+        assertThat(releaseCount).hasValue(0);
+
+        large.reserveBytes(300 * MB);
+
+        assertThatThrownBy(() -> large.reserveBytes(320 * MB)).hasMessageContaining("the standbys 40 MB");
+    }
+
+    @Test
+    void standbyIsReleasedBeforeItsZoneDropsABatch() {
+        memory.setStandbyBytes(100 * MB);
+        large.setStandbyReleaser(() -> memory.setStandbyBytes(0));
+
+        assertThat(large.tryChargeBatch(900 * MB)).isTrue();
+    }
+
+    @Test
+    void standbyIsReleasedForAContiguousArray() {
+        ZoneMemory serial =
+                new ZoneMemory(1_000 * MB, () -> 0, _ -> 0, new HeapGenerations(690 * MB, 250 * MB, _ -> false));
+        ZoneMemory.Account zone = serial.openAccount();
+        zone.checkUsage(new Usage(350 * MB, 0, 0));
+        serial.setStandbyBytes(100 * MB);
+        assertThatThrownBy(() -> zone.reserveArray(300 * MB, 0)).hasMessageContaining("no contiguous memory");
+
+        zone.setStandbyReleaser(() -> serial.setStandbyBytes(0));
+        zone.reserveArray(300 * MB, 0);
+
+        assertThat(serial.getUsedBytes()).isEqualTo(650 * MB);
+    }
+
+    @Test
     void queuedBatchesCountUntilTheyAreReleased() {
         assertThat(large.tryChargeBatch(600 * MB)).isTrue();
         assertThat(memory.hasCapacity(0)).isFalse();

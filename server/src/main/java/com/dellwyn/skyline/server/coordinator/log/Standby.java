@@ -148,6 +148,10 @@ public final class Standby {
         return hasEnded;
     }
 
+    boolean hasReaders() {
+        return !readers.isEmpty();
+    }
+
     long getTailBytes() {
         return tailBytes.get();
     }

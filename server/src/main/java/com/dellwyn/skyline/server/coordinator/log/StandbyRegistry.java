@@ -100,6 +100,11 @@ public final class StandbyRegistry extends ZoneLogGrpc.ZoneLogImplBase {
         standbys.removeIf(standby -> standby.hasEnded() && standby.getKey().equals(zone));
     }
 
+    /** Like {@link #discardEnded}, but a standby with an open reader stays, because its memory would not be freed. */
+    public void discardEndedWithoutReaders(ZoneKey zone) {
+        standbys.removeIf(standby -> standby.hasEnded() && standby.getKey().equals(zone) && !standby.hasReaders());
+    }
+
     /** Applies the records that are due, and discards the standbys that are outdated. Call it several times a second. */
     public void trimTails() {
         long nowNs = runtime.getMonotonicNs();

@@ -163,6 +163,25 @@ final class ZoneLogTest implements Upstream {
     }
 
     @Test
+    void standbyIsReleasedOnlyAfterItsStreamAndItsReadersHaveEnded() {
+        runTicks(20);
+        standbys.discardEndedWithoutReaders(KEY);
+        Standby.Reader reader = openReader(Set.of());
+        writer.closeStreams(true);
+        runIdleTick(Duration.ofSeconds(1));
+
+        standbys.discardEndedWithoutReaders(KEY);
+        assertThat(standbys.estimateBytes()).isPositive();
+
+        reader.close();
+        standbys.discardEndedWithoutReaders(ZoneKeys.create(TILE, "", 1));
+        assertThat(standbys.estimateBytes()).isPositive();
+
+        standbys.discardEndedWithoutReaders(KEY);
+        assertThat(standbys.estimateBytes()).isZero();
+    }
+
+    @Test
     void slowReaderKeepsItsEntriesUpToTheSizeOfTheTail() {
         runTicks(20);
         Standby.Reader reader = openReader(Set.of());

@@ -38,6 +38,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node whose heap has room for the zones of two of three equipment names. A query's key is the index of its name. */
 final class ZoneAdmissionTest {
@@ -199,6 +200,93 @@ final class ZoneAdmissionTest {
         assertThat(client.lastDeltas)
                 .hasEntrySatisfying(0L, delta -> assertThat(delta.getRefusal()).contains("heap of 8 MB"));
         assertThat(maxMessageBytes).hasValueBetween(1, heapBytes / 4);
+    }
+
+    @Test
+    void takeoverReleasesItsStandbyInsteadOfFailing() {
+        assertTakeoverSucceeds(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a standby whose stream is still open counts against the zone that has taken it over",
+            withExceptions = AssertionError.class)
+    void takeoverReleasesTheStandbyOfASilentOwner() {
+        assertTakeoverSucceeds(true);
+    }
+
+    /** The first own cut holds the backlog, for which the array of the certificates grows. */
+    private void assertTakeoverSucceeds(boolean isPowerLoss) {
+        assignZonesToNode2(List.of(2, 3));
+        ZoneNode owner = startNode(2, 1L << 30);
+        ZoneNode successor = startNode(3, 40 << 20);
+        successor.partitionBytes = 14 << 20;
+        var _ = openUnfilteredQuery(2);
+        simulation.runFor(Duration.ofSeconds(3));
+        owner.process.kill();
+        network.onProcessEnded(owner.process, isPowerLoss);
+        replaceTrucks(1, 3_000);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        Recorder client = openUnfilteredQuery(3);
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(successor.meters.counter("skyline.zone.takeovers").count()).isEqualTo(1);
+        assertThat(client.lastCuts.values()).containsExactly(List.of(1L));
+        assertThat(client.isClosed).isFalse();
+    }
+
+    /** The zone may be refused or served. The simulation throws an {@link AssertionError} when it logs a failure. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "admission keeps no memory for the copy of the certificates, which updates of the same trucks cause",
+            withExceptions = AssertionError.class)
+    void admittedZoneDoesNotFailUnderUpdatesOfAConstantFleet() {
+        assignZonesToNode2(List.of(2));
+        startNode(2, 28 << 20).partitionBytes = 7 << 20;
+        Recorder client = openUnfilteredQuery(2);
+
+        for (int sequence = 1; sequence <= 60; sequence++) {
+            replaceTrucks(sequence, 200);
+            simulation.runFor(Duration.ofMillis(500));
+        }
+
+        assertThat(client.isClosed).isFalse();
+    }
+
+    /** Closes the queries on node 1, and adds the coordinators of {@code newNodeIds}. */
+    private void assignZonesToNode2(List<Integer> newNodeIds) {
+        IntStream.range(0, 2)
+                .forEach(key -> sendCommand(QueryCommand.newBuilder().setCloseQueryKey(key)));
+        ClusterState.Builder state = view.getState().toBuilder()
+                .clearZones()
+                .addAllZones(KdTree.create(tile -> new Leaf(tile, List.of(2))).encode());
+        newNodeIds.forEach(
+                nodeId -> state.addMembers(Member.newBuilder().setNodeId(nodeId).addRoles(Roles.COORDINATOR)));
+        view = new StateView(state.build());
+    }
+
+    private Recorder openUnfilteredQuery(int nodeId) {
+        OpenQuery.Builder opening = createOpening(0);
+        opening.getZoneBuilder().clearEquipment();
+        Recorder client = new Recorder();
+        GatewayModel.startCall(network.createChannels(new SimulatedProcess(simulation, 4)), nodeId, client)
+                .sendMessage(QueryCommands.newBuilder()
+                        .addCommands(QueryCommand.newBuilder().setOpen(opening))
+                        .build());
+        return client;
+    }
+
+    private void replaceTrucks(int sequence, int truckCount) {
+        SplittableRandom random = new SplittableRandom(1L + sequence);
+        int[] slots = random.ints(0, NAME_COUNT * TRUCKS_PER_NAME)
+                .distinct()
+                .limit(truckCount)
+                .toArray();
+        byte[][] records =
+                IntStream.of(slots).mapToObj(slot -> createRecord(slot, random)).toArray(byte[][]::new);
+        node.candidates.onEntryApplied(0, sequence, slots, records, Map.of());
     }
 
     private void sendCommand(QueryCommand.Builder command) {

@@ -32,6 +32,9 @@ final class ZoneNode {
 
     boolean hasUnreachablePeer;
 
+    /** The heap usage that the node reports beside its zones. */
+    long partitionBytes;
+
     ZoneNode(SimulatedProcess process, SimulatedNetwork network, Supplier<ClusterView> views) {
         this.process = process;
         candidates = new CandidateRole(process, process.createScheduler("partitions"), meters);
@@ -45,7 +48,7 @@ final class ZoneNode {
                         process::startVirtualThread,
                         process::startVirtualThread,
                         process::startVirtualThread,
-                        () -> 0,
+                        () -> partitionBytes,
                         meters),
                 Long.MAX_VALUE);
         BacklogReporter reporter = new BacklogReporter(
