@@ -85,6 +85,7 @@ They were not kept: they add routing state, and can keep a returned owner's zone
 
 **Open.**
 - Seed 28 without a TTL: the owner is lost 5 s after its queries returned to it. The fallback's zone is still live, and has their cut but no longer their queries. Not tried: resuming any query whose cut is the zone's latest.
+  `clientsResumeInAZoneThatTheyHaveLeftWithoutATtl` is expected to fail. It runs seeds 28 to 40 and ends at the first reset, so it costs one scenario while seed 28 fails.
 - After an isolation of 6 s, 15 of 16 runs have resets, with or without the gateway's rules. In the traced one, control had moved the zone, and its new owner lacked the cut of the isolated gateway's clients.
 
 ## Open: two zones publish different cuts

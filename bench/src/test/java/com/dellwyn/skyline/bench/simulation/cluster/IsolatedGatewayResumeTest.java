@@ -60,6 +60,17 @@ final class IsolatedGatewayResumeTest {
         }
     }
 
+    /** Few seeds have a reset. The test ends at the first. */
+    @Test
+    @ExpectedToFail(
+            value = "a fallback's zone that is still live has the cut of returning queries, but no longer the queries",
+            withExceptions = AssertionError.class)
+    void clientsResumeInAZoneThatTheyHaveLeftWithoutATtl() {
+        for (long seed = 28; seed <= 40; seed++) {
+            runScenarioWithoutTtl(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
+        }
+    }
+
     /** Nearly all seeds have a reset. */
     @Test
     @ExpectedToFail(
