@@ -139,12 +139,14 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     /** Also passes on this node's view, so that a node can start while the control group has no leader. */
     private ReportResponse redirectReport(NodeReport report) {
         ReportResponse.Builder response = ReportResponse.newBuilder();
-        unrecordedAddresses.recordSender(report.getMember(), views.get(), runtime.getMonotonicMs());
         ClusterState state = views.get().getState();
         if (state.getVersion() == 0) {
             earlyStateVersions.put(report.getMember().getNodeId(), report.getStateVersion());
         }
         ProcessFence.findSupersededReason(report.getIdentity(), state).ifPresent(response::setSupersededReason);
+        if (response.getSupersededReason().isEmpty()) {
+            unrecordedAddresses.recordSender(report.getMember(), views.get(), runtime.getMonotonicMs());
+        }
         LocalReplica local = localReplica;
         OptionalInt leaderId = local != null
                 ? local.replica().getLeaderNodeId()

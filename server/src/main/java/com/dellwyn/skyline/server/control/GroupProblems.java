@@ -42,7 +42,7 @@ final class GroupProblems {
 
     static List<String> describeProblems(ClusterState state, Observation observation) {
         GroupProblems problems = new GroupProblems(observation);
-        problems.inspectAddresses();
+        problems.inspectAddresses(state.getControlGroup());
         for (Member member : state.getMembersList()) {
             // A stalled disk also stops the node's reports, and a sole control replica cannot commit its own failure.
             problems.inspectStorage(observation
@@ -62,13 +62,26 @@ final class GroupProblems {
                 .toList();
     }
 
-    private void inspectAddresses() {
-        if (observation.findLeader(ReplicaHost.CONTROL_GROUP_ID).isEmpty()) {
-            newAddressesByNode.forEach((nodeId, address) -> groupIdsByProblem.put(
-                    "Node %d runs at the new address %s, which only a control leader can record. Add it with that address to the seeds of the other control nodes, and restart them."
-                            .formatted(nodeId, address),
-                    new TreeSet<>()));
+    /** A restarted replica must hear from every voter, so a restart while one is down only stops more partitions. */
+    private void inspectAddresses(GroupPlacement controlGroup) {
+        if (observation.findLeader(ReplicaHost.CONTROL_GROUP_ID).isPresent()) {
+            return;
         }
+        SortedSet<Integer> voterIds = new TreeSet<>(StateView.getPossibleVoterNodeIds(controlGroup));
+        List<Integer> downIds = voterIds.stream().filter(this::isNodeDown).toList();
+        String advice = downIds.isEmpty()
+                ? "Add it with that address to the seeds of the other control nodes, and restart them."
+                : "Start or reconnect %s first.".formatted(formatNodes(downIds));
+        voterIds.stream()
+                .filter(newAddressesByNode::containsKey)
+                .forEachOrdered(nodeId -> groupIdsByProblem.put(
+                        "Node %d runs at the new address %s, which only a control leader can record. %s"
+                                .formatted(nodeId, newAddressesByNode.get(nodeId), advice),
+                        new TreeSet<>()));
+    }
+
+    private boolean isNodeDown(int nodeId) {
+        return observation.findReport(nodeId).isEmpty() && !newAddressesByNode.containsKey(nodeId);
     }
 
     private void inspectStorage(Member member) {
@@ -134,9 +147,7 @@ final class GroupProblems {
     /** A group with a leader removes a lost voter itself, and a node that still reports is not lost. */
     private boolean mayNeedForcedRecovery(ReplicaReport replica) {
         return observation.findLeader(replica.getGroupId()).isEmpty()
-                && replica.getAwaitedNodeIdsList().stream()
-                        .allMatch(nodeId ->
-                                observation.findReport(nodeId).isEmpty() && !newAddressesByNode.containsKey(nodeId));
+                && replica.getAwaitedNodeIdsList().stream().allMatch(this::isNodeDown);
     }
 
     private void inspectGroup(GroupPlacement group) {
