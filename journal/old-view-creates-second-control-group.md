@@ -18,6 +18,15 @@ The empty side refused writes, and its `status` advised a forced recovery. If th
 **What remains.** Founders that also lose `node-ID.peers` read the same bytes and receive the same messages as after a loss of every control disk, from which they must restore the view. So the second control group cannot be prevented.
 It acknowledges no update, whatever the view's age.
 
+**Its log can mix with the real group's.** This is open. Another tester, a model, saw it in 1 of 3 runs on real processes, and not in one run of 0.5.0.
+A founder stopped before the rest of the second group. The gateway and then that founder joined the real group with their directories, which the manual says to empty, and a drain made the founder a control voter.
+Once it led, control tried for 30 s to move to the dead founders, and two partitions moved back to the drained node. No acknowledged update was lost, and no answer was wrong.
+
+The founder deletes its control replica only if its removal check ends before the assignment. `leaveOtherControlGroup` compares the initial members, which are equal. Both logs begin in term 1, so Raft keeps the foreign entries as a matching prefix.
+`ControlStateMachine.apply` then ignores every real state, because none follows the founder's version. As the leader, the founder merges the views into its own state, and the other voters accept that.
+In the simulation, with a late removal check, the drain is undone on 6 of 6 seeds, and on 0 of 6 if the founder starts empty. With a snapshot every 32 entries and no such delay, it was 0 of 8.
+No fix was attempted: the known design is an id of the group's creation, described below, which each replica would have to store.
+
 **Failed attempt to dissolve it.** The nodes of the running group already ask their seeds for 60 s after a start. In the attempt, one with a confirmed view sent that to a seed whose state was a restore of an ancestor, in which no partition had worked.
 The second group's leader then redirected all reports to that node. The running group merged the higher version, and the founders deleted their control replicas as after a move. In the simulation:
 
@@ -35,4 +44,4 @@ No version can help once the running nodes' `seeds` and members include no node 
 **Cost.** A founder whose file names a node that has since left waits for it, if all control disks are lost too. Its log names the `--force-recovery-without` that ends this. If control loses all disks in a new cluster's first second,
 partitions without a log need a forced recovery. An empty node that gets a view of 0.2.0 or earlier from a peer opens its partitions only once control has a leader.
 
-**Tests.** `ControlRestoreTest.gatewayWithAViewFromBeforeControlMovedFindsTheRunningControlGroup` and `drainedFoundersOnNewMachinesAcknowledgeNothing`. `drainedFoundersOnNewMachinesFindTheRunningControlGroup` is expected to fail.
+**Tests.** `ControlRestoreTest.gatewayWithAViewFromBeforeControlMovedFindsTheRunningControlGroup` and `drainedFoundersOnNewMachinesAcknowledgeNothing`. `drainedFoundersOnNewMachinesFindTheRunningControlGroup` and `founderOfASecondControlGroupDoesNotUndoADrain` are expected to fail.

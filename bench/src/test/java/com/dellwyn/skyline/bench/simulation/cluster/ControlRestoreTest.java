@@ -2,10 +2,13 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.DrainNodeRequest;
+import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.proto.Membership;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.SimulatedDisk;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
@@ -432,29 +435,103 @@ final class ControlRestoreTest {
                 operator -> assertThat(operator.getStatus(4).getControlLeader()).isIn(5, 6, 7));
     }
 
+    /** Node 1 keeps its replica of the second group, and replaces node 7 as a voter of the first. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "both control groups have the same id and terms, so Raft keeps the founder's log as a matching prefix",
+            withExceptions = AssertionError.class)
+    void founderOfASecondControlGroupDoesNotUndoADrain() {
+        // A snapshot would replace the founder's log, so the interval is higher than the number of entries.
+        ClusterSettings settings = new ClusterSettings(4, 2, 600, 10_000, 2, 0, Duration.ofMillis(1));
+        List<String> violations = SeedRunner.findViolations(SEED_COUNT, simulation -> {
+            OperatedCluster operator = new OperatedCluster(simulation, settings);
+            List<Integer> laterIds = List.of(5, 6, 7);
+            startFoundersBesideOldView(operator, laterIds, true, true);
+            operator.waitUntil("the second group", () -> operator.getStatus(4).hasControlLeader());
+            operator.runFor(3);
+            operator.killNodes(List.of(1));
+            operator.runFor(18);
+            operator.killNodes(List.of(2, 3, 4));
+            operator.setSeeds(laterIds);
+            operator.startNodes(List.of(5, 6, 7, 4));
+            waitUntilMember(operator, 4);
+            // Node 1 deletes its replica if the answers to its removal check arrive before the assignment.
+            operator.cluster.network.setResponseDelay(
+                    response -> Duration.ofSeconds(response instanceof Membership ? 2 : 0));
+            operator.startNodes(List.of(1));
+            waitUntilMember(operator, 1);
+            operator.waitUntil(
+                    "the start of the drain",
+                    () -> operator.sendRequest(
+                                    5,
+                                    SkylineGrpc.getDrainNodeMethod(),
+                                    DrainNodeRequest.newBuilder().setNodeId(7).build())
+                            .isPresent());
+            operator.runFor(1);
+            operator.cluster.network.setResponseDelay(_ -> Duration.ZERO);
+            operator.drainNode(7, 5);
+            operator.runFor(5);
+
+            for (int round = 0; round < 3; round++) {
+                int leaderId = operator.getStatus(5).getControlLeader();
+                if (leaderId == 5 || leaderId == 6) {
+                    operator.killNodes(List.of(leaderId));
+                    operator.runFor(3);
+                    operator.startNodes(List.of(leaderId));
+                    operator.runFor(10);
+                }
+            }
+
+            assertThat(operator.getStatus(5).getNodesList())
+                    .as("node 7 is still drained")
+                    .anyMatch(node -> node.getId() == 7 && node.getDraining());
+        });
+        assertThat(violations).isEmpty();
+    }
+
+    private static void waitUntilMember(OperatedCluster operator, int nodeId) {
+        operator.waitUntil(
+                "the admission of node " + nodeId,
+                () -> operator.cluster.hasRejoined(5)
+                        && operator.cluster
+                                .getNode(5)
+                                .views
+                                .get()
+                                .findMember(nodeId)
+                                .isPresent());
+    }
+
+    /** Drains and empties the founders while gateway 4 is down, and starts them while {@code laterIds} are down. */
+    private static List<Update> startFoundersBesideOldView(
+            OperatedCluster operator, List<Integer> laterIds, boolean awaitsLeaders, boolean losesMachines) {
+        operator.setRoles(List.of(4), Roles.GATEWAY);
+        operator.cluster.start();
+        operator.waitUntil(
+                "a view in which the partitions have had leaders",
+                () -> !awaitsLeaders
+                        || operator.cluster.getNode(4).views.get().getState().getPartitionsList().stream()
+                                .allMatch(group -> group.getGeneration() > 0));
+        operator.killNodes(List.of(4));
+        operator.startNodes(laterIds);
+        operator.waitUntilReady(laterIds);
+        FIRST_IDS.forEach(id -> operator.drainNode(id, 5));
+        List<Update> fleet = operator.storeFleet(5);
+        operator.eraseDataDirectories(FIRST_IDS);
+        operator.eraseNodes(losesMachines ? FIRST_IDS : List.of());
+        operator.runFor(7);
+        operator.killNodes(laterIds);
+
+        operator.startNodes(List.of(1, 2, 3, 4));
+        operator.runFor(10);
+        return fleet;
+    }
+
     private static void restoreViewFromBeforeControlMoved(
             boolean awaitsLeaders, boolean losesMachines, Consumer<OperatedCluster> check) {
         OperatedCluster.runSeeds(4, operator -> {
             List<Integer> laterIds = List.of(5, 6, 7);
-            operator.setRoles(List.of(4), Roles.GATEWAY);
-            operator.cluster.start();
-            operator.waitUntil(
-                    "a view in which the partitions have had leaders",
-                    () -> !awaitsLeaders
-                            || operator.cluster.getNode(4).views.get().getState().getPartitionsList().stream()
-                                    .allMatch(group -> group.getGeneration() > 0));
-            operator.killNodes(List.of(4));
-            operator.startNodes(laterIds);
-            operator.waitUntilReady(laterIds);
-            FIRST_IDS.forEach(id -> operator.drainNode(id, 5));
-            List<Update> fleet = operator.storeFleet(5);
-            operator.eraseDataDirectories(FIRST_IDS);
-            operator.eraseNodes(losesMachines ? FIRST_IDS : List.of());
-            operator.runFor(7);
-            operator.killNodes(laterIds);
-
-            operator.startNodes(List.of(1, 2, 3, 4));
-            operator.runFor(10);
+            List<Update> fleet = startFoundersBesideOldView(operator, laterIds, awaitsLeaders, losesMachines);
             assertThat(operator.tryStoreFleet(1))
                     .as("a second history acknowledges updates")
                     .isFalse();

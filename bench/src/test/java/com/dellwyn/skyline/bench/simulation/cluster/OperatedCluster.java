@@ -44,8 +44,12 @@ final class OperatedCluster {
     private final ClientHost clients;
 
     OperatedCluster(Simulation simulation, int initialNodeCount) {
+        this(simulation, ClusterSettings.createSmall(initialNodeCount));
+    }
+
+    OperatedCluster(Simulation simulation, ClusterSettings settings) {
         this.simulation = simulation;
-        cluster = new SimulatedCluster(simulation, ClusterSettings.createSmall(initialNodeCount));
+        cluster = new SimulatedCluster(simulation, settings);
         clients = new ClientHost(simulation, cluster, TRUCK_COUNT, new Violations());
     }
 
