@@ -1,28 +1,22 @@
-# A backup restored replaced values of a deleted incomplete truck
+# A backup restores replaced values of a deleted incomplete truck
+
+The bug is open. A fix was on the main branch and was undone before any release, because it lost data.
 
 **Found by** a reviewer, a model, as a lead. An independent tester, also a model, showed it on a real node.
 
-**How it showed.** A backup had only `available: false` of one truck, and only a price of another. Updates replaced both values, and both trucks were deleted as incomplete. After they were created again, the import made the first unavailable, and completed the second with the old price.
+**How it shows.** A backup has only `available: false` of one truck, and only a price of another. Updates replace both values, and both trucks are deleted as incomplete. After they are created again, the import makes the first unavailable, and completes the second with the old price.
 
-**Cause.** A directory remembered removals, but no time of a truck that was never removed.
+**Cause.** A directory remembers removals, but no time of a truck that was never removed. A late plain update with the old price has the same effect.
 
-**Tried and failed.** The directory recorded the newest time of every deleted row as an expired removal. That lost a truck: an empty cluster takes a truck's positions and deletes them a day later, and then the backup's complete truck is superseded. `lostTruckIsRestoredAlthoughItsNewerPartialValuesWereDeleted` failed, and stays as a guard.
+## Tried and failed
 
-**Fix.** The directory keeps that time apart (`DeletedValues`), and its grant brings it to the truck's next row. It supersedes only exported lines of an incomplete truck that are no newer, or that precede a correction of the row's times.
+Each attempt dropped values of a backup that no update had replaced. That is worse than the bug: it hits the restore of a lost cluster, and a second import does not help.
 
-- The first version stored the time in the row's backup fence, where a clock correction or an eviction bound displaced it. It now takes 8 bytes between the record and the trailer, only in the rows that have it.
-- An export has it as `field_times_ms.deleted_values`, on the truck's line or on that of its expired removal, so a restored cluster has it too. No line is added.
-- A line with at least the row's time is from after the deletion, and applies. Otherwise late updates, which are older than the deleted values, would be lost in a restore from two backups. The time therefore rises with each deletion, by at least 1 ms.
+1. **The newest time of a deleted row, as an expired removal.** An empty cluster takes a truck's positions and deletes them a day later, and then the backup's complete truck is superseded.
+2. **That time, only against lines of incomplete trucks** (cb698df5 and d74c9d4b). The directory kept it for the last 24,000 trucks, about 1 MB. Grants brought it to the truck's next row, in 8 bytes, and exports had it as `field_times_ms.deleted_values`. It fixed the case above. But another tester, a model, restored a backup of two incomplete trucks into an empty cluster that had deleted one position of each. The import exited with 0 and dropped both lines: one truck was never completed, and a booked one was in the answer.
+3. **That time with the mask of the deleted fields, superseding only those.** A prototype, with the union of the masks over repeated deletions, passed the second tester's case and the tests of attempt 2. But a field in the mask need not have replaced the backup's value. The backup has a price of time 10, and the cluster deletes a late price of time 5 and a position of time 900, together or in two deletions. Both cases lost the backup's price.
 
-**Cost.** Up to about 1 MB per partition, and 8 bytes for each returned truck, by the layout. A backup no longer recovers the values of an incomplete truck in the cluster that deleted them, or in one restored from it, as for a removed truck. Version 0.5.0 does not know the new key, so it cannot import a line that has it.
-
-**Still open.** The old behaviour remains in three cases:
-
-- The truck had not returned when the newer backup was taken, and was never removed. It then has no line.
-- A directory keeps the last 24,000 times.
-- The older backup is imported before the newer one. The newer line would have to delete values, and cannot tell those that its cluster deleted from those that it never had. That was not tried.
-
-**Tried and failed** for the first two, in one simulated partition that deleted the truck and then 100,000 stray ids. The present code ends with 1.2 MB.
+Attempt 2 also left the bug in three cases: beyond its 24,000 trucks, in a cluster restored from a backup from before the truck returned, and if the older backup is imported before the newer one. These extensions for the first two ran in one simulated partition that deleted the truck and then 100,000 stray ids. Attempt 2 alone ended with 1.2 MB.
 
 | attempt | the old line | why not |
 | --- | --- | --- |
@@ -32,4 +26,19 @@
 
 The validator refused those lines as empty updates. It could accept them, but they are not the updates that readers of an export expect. And the rows count against the limit of new trucks, so one flood of stray ids would refuse new trucks for good, where it now does so until the tombstones expire.
 
-**Tests.** In `OldBackupTest`, those with `DeletedIncompleteTruck` or `DeletedValues` in their names. One for each open case is expected to fail.
+## Considered, not built
+
+| design | why not |
+| --- | --- |
+| The mask with the oldest time of its fields | With right clocks it drops only replaced values. But one old field lets the replaced values of the others return, and a deleted time from a wrong clock would supersede right values. |
+| The time of each deleted field | With right clocks it is exact. It needs six times in the directory, the grant, the row and the export, and a correction of wrong times for each. There was no time left to build that and have it tested. The three cases above would remain. |
+
+**Cost.** None: the rules are those from before the attempts.
+
+**Tests.** In `OldBackupTest`, `replacedValueOfADeletedIncompleteTruckCompletesNoTruck` is expected to fail. One guard fails under each attempt:
+
+| attempt | guard |
+| --- | --- |
+| 1 | `lostTruckIsRestoredAlthoughItsNewerPartialValuesWereDeleted` |
+| 2 | `lostIncompleteTruckIsRestoredAlthoughItsNewerPositionWasDeleted` |
+| 3 | `lostIncompleteTruckIsRestoredAlthoughAnOlderPriceWasDeletedToo` |

@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -33,6 +32,8 @@ class OldBackupTest {
     private static final FieldUpdate TRUCK = TestUpdates.createStoredTruck(-90);
     private static final FieldUpdate REMOVAL =
             FieldUpdate.newBuilder().setRemove(true).build();
+    private static final FieldUpdate NEWER_POSITION =
+            FieldUpdate.newBuilder().setFixes(TRUCK.getFixes()).setTimeMs(900).build();
     private static final List<FieldUpdate> PARTIAL_UPDATES = List.of(
             TRUCK.toBuilder().clearPrice().build(),
             FieldUpdate.newBuilder().setPrice(7_000).build());
@@ -84,183 +85,22 @@ class OldBackupTest {
         assertThat(partition.state.getTrucks().getRowCount()).isZero();
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void replacedValueOfADeletedIncompleteTruckCompletesNoTruck(boolean wasRemoved, boolean importsFirst) {
-        if (wasRemoved) {
-            applyUpdate(REMOVAL);
-            expireTombstones();
-        }
-        Update backup = deleteReplacedValues();
-        if (importsFirst) {
-            assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
-        }
-        applyUpdate(PARTIAL_UPDATES.getFirst());
-        partition.restartFromSnapshot();
-
-        assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
-        assertThat(partition.state.getTrucks().getTruckCount()).isZero();
-        assertThat(exportRow().getFieldTimesMs().hasLowered()).isFalse();
-    }
-
     @Test
-    void replacedValueOfADeletedIncompleteTruckChangesNoLiveTruck() {
-        Update backup = deleteReplacedValues();
-        applyUpdate(TRUCK);
-        Update expected = exportRow();
-
-        assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
-        assertThat(exportRow()).isEqualTo(expected);
-    }
-
-    @Test
-    void deletedValuesSupersedeNoPlainUpdateAndNoNewerBackup() {
-        Update backup = deleteReplacedValues();
-
-        assertThat(importRow(backup.toBuilder().clearFieldTimesMs().build())).isEqualTo(Outcome.APPLIED);
-        assertThat(importRow(backup.toBuilder().setObservedAtMs(900).build())).isEqualTo(Outcome.APPLIED);
-    }
-
-    @Test
-    void replacedValueOfADeletedIncompleteTruckChangesNoTruckInAClusterThatWasRestoredSince() {
-        Update backup = deleteReplacedValues();
-        applyUpdate(TRUCK);
-        Update newBackup = exportRow();
-        partition = new SimulatedPartition(0);
-        importRow(newBackup);
-
-        assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
-        assertThat(exportRow()).isEqualTo(newBackup);
-    }
-
-    @Test
-    void expiredRemovalCarriesTheTimeOfDeletedValuesThroughRestores() {
-        applyUpdate(REMOVAL);
-        expireTombstones();
-        Update backup = deleteReplacedValues();
-        List<Update> newBackup = exportFleet();
-
-        for (int round = 0; round < 2; round++) {
-            restoreCluster(exportFleet());
-            expireTombstonesAfter(Duration.ofMillis(1));
-
-            assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
-            assertThat(exportFleet()).isEqualTo(newBackup);
-        }
-    }
-
-    /** The late updates are older than the deleted values. */
-    @Test
-    void deletedValuesSupersedeALineOfLateUpdatesOnlyAfterTheirOwnDeletion() {
-        partition.nowMs = 500;
-        deleteReplacedValues();
-        applyUpdate(FieldUpdate.newBuilder().setPrice(1).setTimeMs(5).build());
-        Update older = exportRow();
-        applyUpdate(FieldUpdate.newBuilder().setPrice(2).setTimeMs(6).build());
-        Update newer = exportRow();
-        partition = new SimulatedPartition(0);
-
-        assertThat(importRow(older)).isEqualTo(Outcome.APPLIED);
-        assertThat(importRow(newer)).isEqualTo(Outcome.APPLIED);
-        assertThat(exportRow()).isEqualTo(newer);
-        expireTombstones();
-        assertThat(importRow(older)).isEqualTo(Outcome.SUPERSEDED);
-    }
-
-    @Test
-    void importedTimeOfDeletedValuesLosesNoTruck() {
-        partition.nowMs = 500;
-        deleteReplacedValues();
-        applyUpdate(PARTIAL_UPDATES.getLast());
-        restoreCluster(exportFleet());
-
-        importRow(createExportedTruck("T", 5));
-
-        assertThat(partition.state.getTrucks().getTruckCount()).isOne();
-    }
-
-    @Test
-    @ExpectedToFail(value = "a deleted truck has no line in an export", withExceptions = AssertionError.class)
-    void deletedValuesHoldInAClusterThatWasRestoredBeforeTheTruckReturned() {
-        Update backup = deleteReplacedValues();
-        restoreCluster(exportFleet());
-
-        assertBackupCompletesNoTruck(backup);
-    }
-
-    @Test
-    @ExpectedToFail(value = "an import deletes no value", withExceptions = AssertionError.class)
-    void deletedValuesHoldIfTheOlderBackupIsImportedFirst() {
-        Update backup = deleteReplacedValues();
-        applyUpdate(TRUCK);
-        Update newBackup = exportRow();
-        partition = new SimulatedPartition(0);
-
-        importRow(backup);
-        importRow(newBackup);
-
-        assertThat(exportRow().hasAvailable()).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(value = "a directory keeps the last 24,000 times", withExceptions = AssertionError.class)
-    void deletedValuesHoldBeyondTheTable() {
-        Update backup = deleteReplacedValues();
-        expireUpdates(24_000, PARTIAL_UPDATES.getLast());
-
-        assertBackupCompletesNoTruck(backup);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void deletedValuesHoldInATruckWithALoweredTime(boolean exportsWrongTime) {
-        partition.nowMs = Duration.ofHours(1_000).toMillis();
-        applyUpdate(FieldUpdate.newBuilder().setPrice(1).build());
-        Update wrongBackup = exportRow();
-        partition.nowMs = 100;
-        applyUpdate(FieldUpdate.newBuilder().setRating(2).setTimeMs(200).build());
-        Update correctedBackup = deleteReplacedValues();
-        assertThat(correctedBackup.getFieldTimesMs().hasLowered()).isTrue();
-
-        assertBackupCompletesNoTruck(exportsWrongTime ? wrongBackup : correctedBackup);
-    }
-
-    @Test
-    void timeOfDeletedValuesOutlastsALaterCorrectionAndAnotherRowSize() {
-        Update backup = deleteReplacedValues();
-        partition.nowMs = Duration.ofHours(1_000).toMillis();
-        applyUpdate(TRUCK.toBuilder()
-                .setEquipment(ByteString.copyFromUtf8("reefer"))
-                .build());
-        partition.nowMs = 2_000;
-        applyUpdate(FieldUpdate.newBuilder().setRating(2).setTimeMs(2_000).build());
-        partition.restartFromSnapshot();
-        Update expected = exportRow();
-        assertThat(expected.getFieldTimesMs().hasLowered()).isTrue();
-
-        assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
-        restoreCluster(exportFleet());
-        assertThat(importRow(backup)).isEqualTo(Outcome.SUPERSEDED);
-        assertThat(exportRow()).isEqualTo(expected);
-    }
-
-    private void assertBackupCompletesNoTruck(Update backup) {
-        partition.nowMs = 100_000;
-        applyUpdate(PARTIAL_UPDATES.getFirst());
-
-        importRow(backup);
-
-        assertThat(partition.state.getTrucks().getTruckCount()).isZero();
-    }
-
-    /** Returns a backup of an incomplete truck whose values were then replaced, and deleted with it. */
-    private Update deleteReplacedValues() {
-        applyUpdate(FieldUpdate.newBuilder().setPrice(2_000).setAvailable(false).build());
+    @ExpectedToFail(
+            value =
+                    "a deleted incomplete truck leaves no times, so a backup restores a value that an update had replaced",
+            withExceptions = AssertionError.class)
+    void replacedValueOfADeletedIncompleteTruckCompletesNoTruck() {
+        applyUpdate(FieldUpdate.newBuilder().setPrice(2_000).build());
         Update backup = exportRow();
-        applyUpdate(FieldUpdate.newBuilder().setPrice(3_000).setAvailable(true).build());
+        applyUpdate(FieldUpdate.newBuilder().setPrice(3_000).build());
         expireTombstones();
+
+        importRow(backup);
         partition.nowMs = 1_000;
-        return backup;
+        applyUpdate(PARTIAL_UPDATES.getFirst());
+
+        assertThat(exportRow().getPricePerMile()).isNotEqualTo(2);
     }
 
     /** An empty cluster took the truck's positions, and deleted them before the restore. */
@@ -275,6 +115,52 @@ class OldBackupTest {
         importRow(createExportedTruck("T", 5));
 
         assertThat(partition.state.getTrucks().getTruckCount()).isOne();
+    }
+
+    /** An empty cluster took and deleted only a position, so no update replaced a value of the backup. */
+    @Test
+    void lostIncompleteTruckIsRestoredAlthoughItsNewerPositionWasDeleted() {
+        Update backup = loseIncompleteTruck();
+        applyUpdate(NEWER_POSITION);
+        expireTombstones();
+
+        assertBackupRestoresItsValues(backup);
+    }
+
+    /** The late price is older than that of the backup, so it did not replace that. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostIncompleteTruckIsRestoredAlthoughAnOlderPriceWasDeletedToo(boolean deletesTwice) {
+        Update backup = loseIncompleteTruck();
+        applyUpdate(FieldUpdate.newBuilder().setPrice(1).setTimeMs(5).build());
+        if (deletesTwice) {
+            expireTombstones();
+        }
+        applyUpdate(NEWER_POSITION);
+        expireTombstones();
+
+        assertBackupRestoresItsValues(backup);
+    }
+
+    /** Returns the backup of a truck without a position, and replaces the partition with an empty one. */
+    private Update loseIncompleteTruck() {
+        applyUpdate(
+                TRUCK.toBuilder().clearFixes().setAvailable(false).setTimeMs(10).build());
+        Update backup = exportRow();
+        partition = new SimulatedPartition(0);
+        partition.nowMs = 1_000;
+        return backup;
+    }
+
+    private void assertBackupRestoresItsValues(Update backup) {
+        applyUpdate(NEWER_POSITION.toBuilder().setTimeMs(1_000).build());
+
+        assertThat(importRow(backup)).isEqualTo(Outcome.APPLIED);
+        assertThat(partition.state.getTrucks().getTruckCount()).isOne();
+        assertThat(exportRow())
+                .returns(backup.getPricePerMile(), Update::getPricePerMile)
+                .returns(true, Update::hasAvailable)
+                .returns(false, Update::getAvailable);
     }
 
     @Test
@@ -354,10 +240,7 @@ class OldBackupTest {
         // A price expires as in an incomplete truck, so the second round starts from the removal again.
         partition.nowMs = 100_000;
         truckIds.forEach(truckId -> applyUpdate(truckId, PARTIAL_UPDATES.getLast()));
-        List<Update> prices =
-                exportFleet().stream().filter(Update::hasPricePerMile).toList();
         scanAfter(Duration.ofHours(50));
-        assertThat(prices).extracting(this::importRow).containsExactly(Outcome.SUPERSEDED, Outcome.SUPERSEDED);
         partition.nowMs = 200_000;
         truckIds.forEach(truckId -> applyUpdate(truckId, PARTIAL_UPDATES.getFirst()));
         assertThat(partition.state.getTrucks().getTruckCount()).isZero();
@@ -583,21 +466,17 @@ class OldBackupTest {
 
     /** Removes truck T0 at the time 10, T1 at 11, and so on. */
     private void expireRemovals(int truckCount) {
-        expireUpdates(truckCount, REMOVAL);
-    }
-
-    private void expireUpdates(int truckCount, FieldUpdate update) {
         List<Operation.Builder> operations = IntStream.range(0, truckCount)
                 .mapToObj(index -> Operation.newBuilder().setTruckId(ByteString.copyFromUtf8("T" + index)))
                 .toList();
-        UpdateBatch.Builder batch = UpdateBatch.newBuilder().setSessionId(1);
+        UpdateBatch.Builder removals = UpdateBatch.newBuilder().setSessionId(1);
         for (int index = 0; index < truckCount; index++) {
-            batch.addOperations(operations
+            removals.addOperations(operations
                     .get(index)
                     .setGrant(Grant.newBuilder().setEpoch(1).setSequence(partition.state.getSequence()))
-                    .addUpdates(update.toBuilder().setTimeMs(index + 10)));
+                    .addUpdates(REMOVAL.toBuilder().setTimeMs(index + 10)));
         }
-        partition.executeBatch(batch);
+        partition.executeBatch(removals);
         scanAfter(Duration.ofHours(50));
     }
 

@@ -215,9 +215,6 @@ public final class UpdateValidator {
         if (times.hasUpperBound()) {
             stored.setUpperBoundMs(validateExportedTime("field_times_ms.upper_bound", times.getUpperBound()));
         }
-        if (times.hasDeletedValues()) {
-            stored.setDeletedValuesMs(validateExportedTime("field_times_ms.deleted_values", times.getDeletedValues()));
-        }
         if (times.hasExpiredRemoval()) {
             stored.setRemovalExpired(true)
                     .setRemovalMs(validateExportedTime("field_times_ms.expired_removal", times.getExpiredRemoval()));

@@ -34,7 +34,6 @@ public final class Directory {
     private final RowTable pointers;
     private final Map<Integer, Long> grantFences = new TreeMap<>();
     private final ExpiredRemovals expiredRemovals = new ExpiredRemovals();
-    private final DeletedValues deletedValues = new DeletedValues();
     private int epochFloor;
     private long versionFloor;
     private long expirySequence;
@@ -161,9 +160,6 @@ public final class Directory {
             if (formatVersion > FormatFour.VERSION) {
                 writerWatermarkMs = watermarkMs;
             }
-            if (formatVersion > FormatFive.VERSION) {
-                deletedValues.recordTombstone(row);
-            }
             trucks.removeRow(Rows.getId(row));
         }
     }
@@ -179,7 +175,7 @@ public final class Directory {
 
     /** Returns an estimate of the heap usage, without the pointers. */
     long getByteCount() {
-        return expiredRemovals.getByteCount() + deletedValues.getByteCount();
+        return expiredRemovals.getByteCount();
     }
 
     public static boolean isExpiredTombstone(byte[] row, long ageMs) {
@@ -196,7 +192,6 @@ public final class Directory {
                 .setWriterWatermarkMs(writerWatermarkMs)
                 .putAllGrantFences(grantFences);
         expiredRemovals.saveTo(state);
-        deletedValues.saveTo(state);
         header.setDirectory(state);
     }
 
@@ -208,7 +203,6 @@ public final class Directory {
         writerWatermarkMs = state.getWriterWatermarkMs();
         grantFences.putAll(state.getGrantFencesMap());
         expiredRemovals.restoreFrom(state);
-        deletedValues.restoreFrom(state);
     }
 
     private Redirect createGrant(ByteString id, int owner, int epoch, long sequence) {
@@ -220,7 +214,6 @@ public final class Directory {
                 .setExpirySequence(expirySequence)
                 .setWriterWatermarkMs(writerWatermarkMs);
         expiredRemovals.addToGrant(id, grant);
-        deletedValues.addToGrant(id, grant);
         return Redirect.newBuilder().setOwner(owner).setGrant(grant).build();
     }
 }

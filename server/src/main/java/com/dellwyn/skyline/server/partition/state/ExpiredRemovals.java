@@ -53,7 +53,7 @@ final class ExpiredRemovals {
         Rows.setFlag(row, Rows.EVICTION_FENCE_FLAG, Rows.hasFlag(tombstone, Rows.EVICTION_FENCE_FLAG));
         Rows.setStoredAgeMs(row, Rows.getStoredAgeMs(tombstone));
         Rows.setPositionAgeMs(row, OVERFLOW_AGE_MS);
-        return Rows.withDeletedValuesTimeMs(row, DeletedValues.computeTimeMs(tombstone));
+        return row;
     }
 
     /** Returns whether {@code row} is from {@link #createOverflowRow}, and still has only an expired removal. */
@@ -90,21 +90,15 @@ final class ExpiredRemovals {
             fencesMsByHash.keySet().retainAll(timesMsByHash.keySet());
         }
         if (formatVersion > FormatFour.VERSION && hasRemoval(Rows.getId(row))) {
-            appendRecord(
-                    Rows.getId(row),
-                    hash,
-                    formatVersion > FormatFive.VERSION ? DeletedValues.computeTimeMs(row) : NEVER_MS);
+            appendRecord(Rows.getId(row), hash);
         }
     }
 
-    private void appendRecord(ByteString id, long hash, long deletedValuesMs) {
+    private void appendRecord(ByteString id, long hash) {
         ExpiredRemoval.Builder removal =
                 ExpiredRemoval.newBuilder().setTruckId(id).setTimeMs(timesMsByHash.get(hash));
         if (fencesMsByHash.containsKey(hash)) {
             removal.setBackupFenceMs(fencesMsByHash.get(hash));
-        }
-        if (deletedValuesMs != NEVER_MS) {
-            removal.setDeletedValuesMs(deletedValuesMs);
         }
         records.appendRecord(removal.build());
         if (records.getRecordCount() >= timesMsByHash.size() + EVICTION_COUNT) {
@@ -124,9 +118,6 @@ final class ExpiredRemovals {
             Grant.Builder grant = Grant.newBuilder().setExpiredRemovalMs(removal.getTimeMs());
             if (removal.hasBackupFenceMs()) {
                 grant.setBackupFenceMs(removal.getBackupFenceMs());
-            }
-            if (removal.hasDeletedValuesMs()) {
-                grant.setDeletedValuesMs(removal.getDeletedValuesMs());
             }
             return createFirstRow(removal.getTruckId(), grant.build(), 0);
         });
@@ -171,7 +162,7 @@ final class ExpiredRemovals {
             Rows.setBackupFenceMs(row, grant.getEvictedRemovalMs());
             Rows.setFlag(row, Rows.EVICTION_FENCE_FLAG, true);
         }
-        return grant.hasDeletedValuesMs() ? Rows.withDeletedValuesTimeMs(row, grant.getDeletedValuesMs()) : row;
+        return row;
     }
 
     long getByteCount() {

@@ -76,7 +76,6 @@ public final class Formats {
     private static void checkTimes(UpdateTimes times) {
         checkRange("field_ms count", times.getFieldMsCount(), Field.ALL.size(), Field.ALL.size());
         checkRange("removal_ms", times.getRemovalMs(), Rows.NEVER_MS, Rows.MAX_TIME_MS);
-        checkRange("deleted_values_ms", times.getDeletedValuesMs(), 0, Rows.MAX_TIME_MS);
         checkRange("lowered_ms", times.getLoweredMs(), 0, Rows.MAX_TIME_MS);
         for (Field field : Field.ALL) {
             checkRange("field_ms", times.getFieldMs(field.index), 0, Rows.MAX_TIME_MS);
@@ -113,14 +112,9 @@ public final class Formats {
             case FormatTwo.VERSION -> FormatTwo.applyUpdate(row, update, command.getTimeMs(), ageMs);
             case FormatThree.VERSION -> UpdateRules.correctAndMerge(row, update, command.getTimeMs(), ageMs);
             case FormatFour.VERSION -> UpdateRules.applyUpdate(row, update, command.getTimeMs(), ageMs);
-            // No row or update of format 5 has the time of deleted values.
             default ->
-                DeletedValues.supersedesBackup(row, update)
-                        ? row
-                        : DeletedValues.importTime(
-                                PositionExpiry.importExpiry(
-                                        WrongTimeMarks.applyUpdate(row, update, command.getTimeMs(), ageMs), update),
-                                update);
+                PositionExpiry.importExpiry(
+                        WrongTimeMarks.applyUpdate(row, update, command.getTimeMs(), ageMs), update);
         };
     }
 
@@ -135,9 +129,7 @@ public final class Formats {
             checkRange("equipment length", equipmentLength, 0, Rows.MAX_EQUIPMENT_BYTES);
             checkRange("fix count", TruckRecord.getFixCount(header), 0, TruckRecord.MAX_FIX_COUNT);
             int expectedLength = TruckRecord.getByteCount(header) + trailerBytes;
-            if (trailerBytes != Rows.TRAILER_BYTES || row.size() != expectedLength + Rows.DELETED_VALUES_TIME_BYTES) {
-                checkRange("row length", row.size(), expectedLength, expectedLength);
-            }
+            checkRange("row length", row.size(), expectedLength, expectedLength);
         }
     }
 

@@ -133,7 +133,7 @@ public final class FutureTimes {
                 .allMatch(index -> timesMs[index] <= fenceMs);
     }
 
-    static boolean precedesFence(FieldUpdate update, byte[] row) {
+    private static boolean precedesFence(FieldUpdate update, byte[] row) {
         long fenceMs = Rows.getBackupFenceMs(row);
         return !Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG)
                 && update.getTimes().getLoweredMs() < fenceMs

@@ -56,9 +56,6 @@ public final class RowMessages {
         if (Rows.getBackupFenceMs(row) != NEVER_MS && !Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG)) {
             times.setLowered(Rows.getBackupFenceMs(row));
         }
-        if (Rows.getDeletedValuesTimeMs(row) != NEVER_MS) {
-            times.setDeletedValues(Rows.getDeletedValuesTimeMs(row));
-        }
         return update.setFieldTimesMs(times).build();
     }
 

@@ -18,7 +18,6 @@ import java.util.stream.LongStream;
  *       the version (8 bytes), the time of each {@link Field} but the fixes (6 each), the time of the newest full update
  *       (6) and of the newest removal (6), the stored age (6), the position's age (6), the verified time (6), the
  *       backup fence (6), the import mask (1) and the flags (1). A field without a value has the time {@link #NEVER_MS}, and is zero or empty.
- *       Only a row with a time of {@link DeletedValues} has that (8) between the record and the trailer.
  *   <li>A pointer: only a record without fixes. The criteria hold the age, and the time of the fixes holds the owner.
  * </ul>
  */
@@ -58,7 +57,6 @@ public final class Rows {
 
     static final int MAX_EQUIPMENT_BYTES = 32;
     static final int TRAILER_BYTES = 76;
-    static final int DELETED_VALUES_TIME_BYTES = Long.BYTES;
     static final byte[] NO_EQUIPMENT = {};
 
     private static final int TIME_BYTES = 6;
@@ -90,10 +88,9 @@ public final class Rows {
     /** Allocates a row with the id, the times and the trailer of {@code previous}. The caller must then set the fixes. */
     static byte[] allocateSuccessor(byte[] previous, byte[] equipment, long criteria, int fixCount) {
         byte[] id = Arrays.copyOfRange(previous, TruckRecord.ID_OFFSET, TruckRecord.getIdEnd(previous, 0));
-        int suffixBytes = previous.length - TruckRecord.getByteCount(previous);
         byte[] row = TruckRecord.allocate(
-                id, equipment, criteria, TruckRecord.getFixTimeMs(previous), fixCount, suffixBytes);
-        System.arraycopy(previous, previous.length - suffixBytes, row, row.length - suffixBytes, suffixBytes);
+                id, equipment, criteria, TruckRecord.getFixTimeMs(previous), fixCount, TRAILER_BYTES);
+        System.arraycopy(previous, previous.length - TRAILER_BYTES, row, row.length - TRAILER_BYTES, TRAILER_BYTES);
         return row;
     }
 
@@ -250,25 +247,6 @@ public final class Rows {
 
     static void setBackupFenceMs(byte[] row, long timeMs) {
         writeTime(row, BACKUP_FENCE_INDEX, timeMs);
-    }
-
-    /** Returns the time of {@link DeletedValues}, or {@link #NEVER_MS}. */
-    static long getDeletedValuesTimeMs(byte[] row) {
-        return row.length - TruckRecord.getByteCount(row) > TRAILER_BYTES
-                ? (long) LONG.get(row, TruckRecord.getByteCount(row))
-                : NEVER_MS;
-    }
-
-    /** Returns a copy of {@code row} with {@code timeMs}, or {@code row} itself if it has at least that time. */
-    static byte[] withDeletedValuesTimeMs(byte[] row, long timeMs) {
-        if (timeMs <= getDeletedValuesTimeMs(row)) {
-            return row;
-        }
-        int recordBytes = TruckRecord.getByteCount(row);
-        byte[] raised = Arrays.copyOf(row, recordBytes + DELETED_VALUES_TIME_BYTES + TRAILER_BYTES);
-        System.arraycopy(row, row.length - TRAILER_BYTES, raised, raised.length - TRAILER_BYTES, TRAILER_BYTES);
-        LONG.set(raised, recordBytes, timeMs);
-        return raised;
     }
 
     /** Returns which times came from an export or were found wrong, with one bit for each index of {@link #getAllTimesMs}. */
