@@ -145,6 +145,46 @@ final class ClusterTimeTest {
         });
     }
 
+    /** Node 3 has the wrong clock, and node 2 does not resume. */
+    @ParameterizedTest
+    @CsvSource({"-3600, 1", "-3600, 3", "-400, 1", "-400, 3", "3600, 1"})
+    void wrongClockHasNoEffectAfterASuspensionWhileANodeIsPaused(int offsetSeconds, int gatewayId) {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+            cluster.getNode(3).process.shiftWallClock(Duration.ofSeconds(offsetSeconds));
+            simulation.runFor(Duration.ofSeconds(7));
+            cluster.getNode(2).process.setPaused(true);
+            for (int round = 0; round < 2; round++) {
+                cluster.machines.forEach(machine -> machine.getProcess().shiftWallClock(Duration.ofMinutes(15)));
+                simulation.runFor(Duration.ofSeconds(12));
+
+                assertAssignsTimeOfClock(simulation, cluster, gatewayId, gatewayId == 3 ? offsetSeconds * -1_000L : 0);
+            }
+        });
+    }
+
+    /** Both clocks step forward equally, as in a suspension, but at no moment is more than one wrong. */
+    @Test
+    void correctionOfOneClockAndEqualWrongStepOfAnotherHaveNoEffect() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+            cluster.getNode(3).process.shiftWallClock(Duration.ofHours(-1));
+            simulation.runFor(Duration.ofSeconds(7));
+            cluster.getNode(2).process.setPaused(true);
+            cluster.getNode(3).process.shiftWallClock(Duration.ofHours(1));
+            cluster.getNode(1).process.shiftWallClock(Duration.ofHours(1));
+            simulation.runFor(Duration.ofSeconds(12));
+
+            assertAssignsTimeOfClock(simulation, cluster, 1, -3_600_000);
+            long wrongMs = cluster.getNode(1).process.getWallTime().toEpochMilli();
+            assertThat(awaitOutcome(
+                            simulation,
+                            cluster.getNode(1),
+                            createRequest(createTruck("A").setObservedAtMs(wrongMs))))
+                    .isEqualTo("INVALID_ARGUMENT");
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {86_400, -86_400})
     void wrongStepWhileTheOthersArePausedHasNoEffectAfterTheirResume(int offsetSeconds) {

@@ -44,6 +44,9 @@ public final class ClusterClock {
     /** By node, its wall clock minus the local monotonic clock. A node that does not answer counts with the last median. */
     private final Map<Integer, Long> offsetsMs = new HashMap<>();
 
+    /** By node, the last sample that it gave itself, which no median replaces. */
+    private final Map<Integer, Long> measuredOffsetsMs = new HashMap<>();
+
     /** The nodes whose samples precede the last step of the local clock. After a suspension, those are too low. */
     private final Set<Integer> outdatedNodeIds = new HashSet<>();
 
@@ -58,6 +61,9 @@ public final class ClusterClock {
 
     /** The local wall clock minus the monotonic clock, before the step that outdated a majority of the samples. */
     private long preStepLocalOffsetMs;
+
+    /** {@link #measuredOffsetsMs} before the same step. */
+    private Map<Integer, Long> preStepOffsetsMs = Map.of();
 
     private long stepCount;
 
@@ -129,6 +135,27 @@ public final class ClusterClock {
         }
     }
 
+    /**
+     * Adds the local step to the outdated samples if all new samples made the same step, as in a suspension. Otherwise an
+     * outdated sample and a clock that is behind would outvote a correct one. A sample that a new one confirms is kept.
+     */
+    private void advanceOutdatedSamples() {
+        long stepMs = sampledLocalOffsetMs - preStepLocalOffsetMs;
+        Map<Integer, Long> newOffsetsMs =
+                Map.copyOf(Maps.filterKeys(offsetsMs, nodeId -> !outdatedNodeIds.contains(nodeId)));
+        boolean haveAllStepped = newOffsetsMs.entrySet().stream()
+                .allMatch(sample -> preStepOffsetsMs.containsKey(sample.getKey())
+                        && Math.abs(sample.getValue() - preStepOffsetsMs.get(sample.getKey()) - stepMs)
+                                <= TOLERANCE_MS);
+        if (newOffsetsMs.size() < 2 || !haveAllStepped) {
+            return;
+        }
+        offsetsMs.replaceAll((_, offsetMs) ->
+                newOffsetsMs.values().stream().anyMatch(newMs -> Math.abs(newMs - offsetMs) <= TOLERANCE_MS)
+                        ? offsetMs
+                        : offsetMs + stepMs);
+    }
+
     /** Returns the offset that two present clocks share, or else one and the samples from before the step. */
     private OptionalLong findConfirmedOffsetMs() {
         long localOffsetMs = runtime.getWallTime().toEpochMilli() - runtime.getMonotonicMs();
@@ -176,6 +203,7 @@ public final class ClusterClock {
         if (outdatedNodeIds.size() <= offsetsMs.size() / 2) {
             resampleDeadlineMs = nowMs + START_TIMEOUT_MS;
             preStepLocalOffsetMs = previousLocalOffsetMs;
+            preStepOffsetsMs = Map.copyOf(measuredOffsetsMs);
         }
         resetSamplesToMedian(previousLocalOffsetMs);
         outdatedNodeIds.addAll(offsetsMs.keySet());
@@ -192,6 +220,7 @@ public final class ClusterClock {
         List<Integer> nodeIds = view.getPartitionCount() == 0 ? List.of() : view.getReplicaNodeIds(0);
         replicaCount = nodeIds.size();
         offsetsMs.keySet().retainAll(nodeIds);
+        measuredOffsetsMs.keySet().retainAll(nodeIds);
         outdatedNodeIds.retainAll(nodeIds);
         long nowMs = runtime.getMonotonicMs();
         if (!nodeIds.isEmpty()) {
@@ -252,8 +281,13 @@ public final class ClusterClock {
         if (roundTripMs <= TOLERANCE_MS) {
             long reportMs = sentMs + roundTripMs / 2;
             if (views.get().getReplicaNodeIds(0).contains(nodeId)) {
+                boolean wasSuspensionPossible = mayHaveBeenSuspended();
                 outdatedNodeIds.remove(nodeId);
                 offsetsMs.put(nodeId, report.getTimeMs() - reportMs);
+                measuredOffsetsMs.put(nodeId, report.getTimeMs() - reportMs);
+                if (wasSuspensionPossible && !isMajorityOutdated()) {
+                    advanceOutdatedSamples();
+                }
             }
             // A node that starts while another is down would otherwise have no majority of clocks.
             report.getSampledTimesMsMap()
