@@ -30,11 +30,15 @@ final class LoadOptions {
     @Option(
             names = "--workload",
             paramLabel = "NAME",
-            description = "Required: independent, anticorrelated, resurface, hotspot, overlap, metro, depot or random.")
+            completionCandidates = WorkloadKind.Names.class,
+            description = "Required. One of ${COMPLETION-CANDIDATES}.")
     @Nullable
     String workloadName;
 
-    @Option(names = "--scale", description = "1.0 is 2,000,000 trucks and 60,000 updates/s. Default: 1.0.")
+    @Option(
+            names = "--scale",
+            description =
+                    "1.0 is 2,000,000 trucks and 60,000 updates/s; for realtime, 5,000,000 and 1,000,000. Default: 1.0.")
     double scale = 1;
 
     @Option(names = "--duration", paramLabel = "SECONDS", description = "The measured time. Default: 30.")
@@ -51,8 +55,8 @@ final class LoadOptions {
             names = "--variant",
             paramLabel = "NAME",
             split = ",",
-            description = "Stress modifiers: coarse, yard, wide-clouds, dock, threshold-min, threshold-max,"
-                    + " repricing, burst, limits, identical, far-fixes, many-far-fixes, dominant-churn.")
+            completionCandidates = Variant.Names.class,
+            description = "Stress modifiers. Any of ${COMPLETION-CANDIDATES}.")
     List<String> variantNames = List.of();
 
     @Option(

@@ -2,10 +2,13 @@ package com.dellwyn.skyline.bench.workload;
 
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.bench.workload.CriteriaColumns.Criterion;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;
+import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * Generates the initial fleet and an endless stream of updates on a virtual clock that starts at 0. Updates have no
@@ -29,6 +32,8 @@ public final class FleetGenerator {
     private static final double STRESS_START_SECONDS = 20;
     private static final double BURST_SECONDS = 5;
     private static final double BURST_FACTOR = 5;
+    private static final double LONG_BURST_SECONDS = 10;
+    private static final double LONG_BURST_FACTOR = 2.5;
     private static final double REPRICING_SECONDS = 10;
 
     private final Workload workload;
@@ -48,6 +53,10 @@ public final class FleetGenerator {
     private final BitSet repricedDominants = new BitSet();
     private final Queue<Integer> returnQueue = new ArrayDeque<>();
 
+    /** The order of periodic reports. It is shuffled, so that a server does not access its rows sequentially. */
+    private final int[] reportOrder;
+
+    private int reportIndex;
     private double nextSteadySeconds;
     private double nextRepricingSeconds = Double.POSITIVE_INFINITY;
     private long repricedCount;
@@ -57,7 +66,7 @@ public final class FleetGenerator {
         profile = workload.createProfile();
         geography = new Geography(workload.seed(), profile);
         random = workload.createRandom(0);
-        firstPortTruck = workload.scaleCount(Workload.FULL_SCALE_TRUCK_COUNT);
+        firstPortTruck = workload.getBaseTruckCount();
         firstDepotTruck =
                 firstPortTruck - (int) (firstPortTruck * profile.depots().parkedShare());
         firstYardTruck = firstPortTruck + profile.port().truckCount();
@@ -73,6 +82,10 @@ public final class FleetGenerator {
         for (int truck = 0; truck < truckCount; truck++) {
             initializeTruck(truck);
         }
+        reportOrder = IntArrays.shuffle(
+                IntStream.range(0, profile.updates().isPeriodic() ? firstDominantTruck : 0)
+                        .toArray(),
+                Random.from(random));
         if (workload.hasVariant(Variant.REPRICING)) {
             nextRepricingSeconds = STRESS_START_SECONDS;
         }
@@ -106,10 +119,19 @@ public final class FleetGenerator {
         if (seconds == nextRepricingSeconds) {
             return createRepricingUpdate();
         }
+        nextSteadySeconds += random.nextExponential() / (workload.getUpdatesPerSecond() * getBurstFactor(seconds));
+        return profile.updates().isPeriodic() ? createPeriodicUpdate() : createSteadyUpdate();
+    }
+
+    private double getBurstFactor(double seconds) {
         double stressSeconds = seconds % STRESS_PERIOD_SECONDS - STRESS_START_SECONDS;
-        boolean isBurst = workload.hasVariant(Variant.BURST) && stressSeconds >= 0 && stressSeconds < BURST_SECONDS;
-        nextSteadySeconds += random.nextExponential() / (workload.getUpdatesPerSecond() * (isBurst ? BURST_FACTOR : 1));
-        return createSteadyUpdate();
+        if (stressSeconds < 0 || stressSeconds >= LONG_BURST_SECONDS) {
+            return 1;
+        }
+        if (stressSeconds < BURST_SECONDS && workload.hasVariant(Variant.BURST)) {
+            return BURST_FACTOR;
+        }
+        return workload.hasVariant(Variant.LONG_BURST) ? LONG_BURST_FACTOR : 1;
     }
 
     private void initializeTruck(int truck) {
@@ -143,12 +165,23 @@ public final class FleetGenerator {
         }
     }
 
+    private Update createPeriodicUpdate() {
+        int truck = reportOrder[reportIndex];
+        reportIndex = (reportIndex + 1) % reportOrder.length;
+        Update.Builder update = createPositionUpdate(truck);
+        if (random.nextDouble() < profile.updates().priceShare()) {
+            redrawCriterion(truck, Criterion.PRICE);
+            writeCriteria(truck, update, Criterion.PRICE);
+        }
+        return update.build();
+    }
+
     private Update createSteadyUpdate() {
         Profile.Updates updates = profile.updates();
         int truck = drawPresentTruck();
         double draw = random.nextDouble();
         if (draw < updates.positionShare()) {
-            return createPositionUpdate(truck);
+            return createPositionUpdate(truck).build();
         }
         double commonShare = updates.positionShare() + updates.priceShare();
         if (draw < commonShare) {
@@ -166,7 +199,7 @@ public final class FleetGenerator {
         return toggleTruck(truck);
     }
 
-    private Update createPositionUpdate(int truck) {
+    private Update.Builder createPositionUpdate(int truck) {
         Profile.Updates updates = profile.updates();
         if (truck < firstDepotTruck && updates.jumpShare() > 0 && random.nextDouble() < updates.jumpShare()) {
             drawHome(truck);
@@ -181,7 +214,7 @@ public final class FleetGenerator {
             }
             writeCriteria(truck, update, Criterion.HOURS);
         }
-        return update.build();
+        return update;
     }
 
     private int drawPresentTruck() {
@@ -242,12 +275,16 @@ public final class FleetGenerator {
         return removedTrucks.get(truck) ? createBuilder(truck).setRemove(true).build() : createFullUpdate(truck);
     }
 
-    /** An identical truck keeps its value, so that its update changes only a time. */
     private Update changeCriterion(int truck, Criterion criterion) {
+        redrawCriterion(truck, criterion);
+        return createCriterionUpdate(truck, criterion);
+    }
+
+    /** An identical truck keeps its value, so that its update changes only a time. */
+    private void redrawCriterion(int truck, Criterion criterion) {
         if (truck < firstIdenticalTruck) {
             criteria.redrawCost(truck, criterion);
         }
-        return createCriterionUpdate(truck, criterion);
     }
 
     private Update createCriterionUpdate(int truck, Criterion criterion) {

@@ -32,7 +32,8 @@ final class NamedProfiles {
 
     static Profile createProfile(Workload workload) {
         Profile base = switch (workload.kind()) {
-            case INDEPENDENT, ANTICORRELATED, RESURFACE, HOTSPOT, OVERLAP -> createNationwideProfile(workload);
+            case INDEPENDENT, ANTICORRELATED, RESURFACE, HOTSPOT, OVERLAP, REALTIME ->
+                createNationwideProfile(workload);
             case METRO -> createMetroProfile(HEAVY_TAILED_CLOUDS, NO_DEPOTS);
             case DEPOT ->
                 createMetroProfile(
@@ -65,7 +66,9 @@ final class NamedProfiles {
                         kind == WorkloadKind.HOTSPOT || kind == WorkloadKind.OVERLAP ? PORT_PICKUP_INTERVAL : 0),
                 NO_DEPOTS,
                 kind == WorkloadKind.RESURFACE ? new Dominants(5, 0.1f, false) : NO_DOMINANTS,
-                new Updates(0.8, 0.19, 1_000, 0, false, Focus.FEW, 0),
+                kind == WorkloadKind.REALTIME
+                        ? new Updates(1, 0.05, 150, 0, false, Focus.FEW, 0, true)
+                        : new Updates(0.8, 0.19, 1_000, 0, false, Focus.FEW, 0, false),
                 new Pickups(0.9, 0, 0, 2_000, 0.01, THRESHOLDS));
     }
 
@@ -78,7 +81,7 @@ final class NamedProfiles {
                 new Port(0, PORT_RADIUS_METERS, clouds, 0),
                 depots,
                 NO_DOMINANTS,
-                new Updates(0.8, 0.19, 1_000, 0, true, Focus.FEW, 0),
+                new Updates(0.8, 0.19, 1_000, 0, true, Focus.FEW, 0, false),
                 new Pickups(0.9, 0.5, 2_000, 2_000, 0.01, THRESHOLDS));
     }
 

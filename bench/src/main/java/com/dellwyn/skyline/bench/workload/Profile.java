@@ -94,6 +94,8 @@ public record Profile(
      *
      * @param jumpShare the share of position updates that put a truck anywhere in the terrain
      * @param changesHours whether the hours of a truck fall with each position update that moves it
+     * @param isPeriodic whether all trucks report their positions in turn, instead of at random and with skewed rates.
+     *     {@code priceShare} of those reports then also have a new price, and there are no other steady updates.
      */
     public record Updates(
             double positionShare,
@@ -102,7 +104,8 @@ public record Profile(
             double jumpShare,
             boolean changesHours,
             Focus focus,
-            double focusShare) {}
+            double focusShare,
+            boolean isPeriodic) {}
 
     /**
      * The queries that are at no port or yard, and the thresholds of all.

@@ -111,7 +111,8 @@ final class RandomProfiles {
                 drawBoolean(0.3) ? drawLogUniform(0.001, 0.3) : 0,
                 drawBoolean(0.4),
                 drawBoolean(1.0 / 3) ? Focus.FEW : drawBoolean(0.5) ? Focus.STRONG : Focus.DENSE,
-                drawBoolean(0.5) ? drawUniform(0.1, 0.9) : 0);
+                drawBoolean(0.5) ? drawUniform(0.1, 0.9) : 0,
+                false);
     }
 
     private Pickups drawPickups() {

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.bench.workload;
 
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Locale;
 
 /** Stress modifiers. Any set of them applies to any workload. */
@@ -20,6 +22,8 @@ public enum Variant {
     REPRICING,
     /** In seconds 20 to 25 of each minute, the update rate is 5 times the steady rate. */
     BURST,
+    /** In seconds 20 to 30 of each minute, the update rate is 2.5 times the steady rate. */
+    LONG_BURST,
     /** Trucks have one of three equipment types. Half of the queries name one, and half have limits. */
     LIMITS,
     /** 20,000 more trucks at every scale have equal criteria and one equal fix, and one pickup in 300 is next to it. */
@@ -30,6 +34,14 @@ public enum Variant {
     MANY_FAR_FIXES,
     /** Each of 8 trucks with the best criteria vanishes, returns or reprices every 2 s. */
     DOMINANT_CHURN;
+
+    /** The names on the command line, for help texts. */
+    public static final class Names implements Iterable<String> {
+        @Override
+        public Iterator<String> iterator() {
+            return Arrays.stream(values()).map(Variant::toString).iterator();
+        }
+    }
 
     /** Returns the name on the command line. */
     @Override

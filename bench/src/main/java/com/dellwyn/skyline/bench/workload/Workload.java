@@ -24,9 +24,15 @@ public record Workload(
         int shardCount) {
     public static final int DEFAULT_HOTSPOT_SIZE = 50_000;
 
-    static final int FULL_SCALE_TRUCK_COUNT = 2_000_000;
     static final List<String> EQUIPMENT_TYPES = List.of("dry_van", "reefer", "flatbed");
 
+    /** The size of a load at scale 1.0. */
+    private record FullLoad(int truckCount, int updatesPerSecond, int queryCount) {}
+
+    private static final FullLoad STANDARD_LOAD = new FullLoad(2_000_000, 60_000, 30_000);
+    private static final FullLoad REALTIME_LOAD = new FullLoad(5_000_000, 1_000_000, 150_000);
+    private static final int QUERIES_PER_CONNECTION = 5;
+    private static final double MOVE_INTERVAL_SECONDS = 30;
     private static final int MAX_PORT_PICKUP_COUNT = 1_000_000;
     private static final double MIN_SHARD_SCALE = 1e-4;
     private static final double MAX_SHARD_SCALE = 20;
@@ -70,22 +76,36 @@ public record Workload(
 
     /** Returns the steady rate, without bursts and repricing. */
     public double getUpdatesPerSecond() {
+        FullLoad load = getFullLoad();
         double fleetShare = portPickupCount > 0 && kind == WorkloadKind.OVERLAP
-                ? (FULL_SCALE_TRUCK_COUNT * scale + hotspotSize) / (FULL_SCALE_TRUCK_COUNT + hotspotSize)
+                ? (load.truckCount() * scale + hotspotSize) / (load.truckCount() + hotspotSize)
                 : scale;
-        return 60_000 * fleetShare / shardCount;
+        return load.updatesPerSecond() * fleetShare / shardCount;
     }
 
     public double getMovesPerSecond() {
-        return (portPickupCount > 0 ? portPickupCount / 30.0 : 1_000 * scale) / shardCount;
+        return (portPickupCount > 0 ? portPickupCount : getFullLoad().queryCount() * scale)
+                / MOVE_INTERVAL_SECONDS
+                / shardCount;
     }
 
     public int getQueryCount() {
-        return portPickupCount > 0 ? divideAmongShards(portPickupCount) : scaleCount(30_000);
+        return portPickupCount > 0
+                ? divideAmongShards(portPickupCount)
+                : scaleCount(getFullLoad().queryCount());
     }
 
     public int getConnectionCount() {
-        return portPickupCount > 0 ? Math.ceilDiv(getQueryCount(), 5) : scaleCount(6_000);
+        return Math.ceilDiv(getQueryCount(), QUERIES_PER_CONNECTION);
+    }
+
+    /** Returns the number of trucks without those that a port, a variant or dominant trucks add. */
+    int getBaseTruckCount() {
+        return scaleCount(getFullLoad().truckCount());
+    }
+
+    private FullLoad getFullLoad() {
+        return kind == WorkloadKind.REALTIME ? REALTIME_LOAD : STANDARD_LOAD;
     }
 
     boolean hasVariant(Variant variant) {

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.bench.workload;
 
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Locale;
 
 /** The named workloads. */
@@ -18,8 +20,18 @@ public enum WorkloadKind {
     METRO,
     /** Like {@link #METRO}, with a third of the fleet parked on shared fixes, and some clouds with a distant fix. */
     DEPOT,
+    /** Anti-correlated, with 2.5 times the trucks, each of which reports every 5 s, and 5 times the queries. */
+    REALTIME,
     /** Every distribution is itself drawn from the seed. */
     RANDOM;
+
+    /** The names on the command line, for help texts. */
+    public static final class Names implements Iterable<String> {
+        @Override
+        public Iterator<String> iterator() {
+            return Arrays.stream(values()).map(WorkloadKind::toString).iterator();
+        }
+    }
 
     /** Returns the name on the command line. */
     @Override

@@ -123,6 +123,9 @@ class WorkloadTest {
         assertThat(createUpdates(new FleetGenerator(SMALL.withVariants(Variant.BURST)), 30)
                         .size())
                 .isCloseTo(300 * (30 + 4 * 5), within(600));
+        assertThat(createUpdates(new FleetGenerator(SMALL.withVariants(Variant.LONG_BURST)), 40)
+                        .size())
+                .isCloseTo(300 * (40 + 15), within(600));
         assertThat(createUpdates(new FleetGenerator(SMALL.withVariants(Variant.REPRICING)), 40)
                         .size())
                 .isCloseTo(300 * 40 + 10_000, within(600));
@@ -241,6 +244,38 @@ class WorkloadTest {
                     .as("seed %d", seed)
                     .allMatch(query -> query.getThreshold() >= 1e-6 && query.getThreshold() <= 1);
         }
+    }
+
+    @Test
+    void realtimeHasItsOwnFullLoad() {
+        Workload workload = new Workload(WorkloadKind.REALTIME, 1, 1);
+        assertThat(workload.getBaseTruckCount()).isEqualTo(5_000_000);
+        assertThat(workload.getUpdatesPerSecond()).isEqualTo(1_000_000);
+        assertThat(workload.getQueryCount()).isEqualTo(150_000);
+    }
+
+    @Test
+    void eachRealtimeTruckOfAShardReportsEveryFiveSeconds() {
+        FleetGenerator generator =
+                new FleetGenerator(new Workload(WorkloadKind.REALTIME, 0.004, 8, Set.of(), 0, 0, 1, 2));
+        Map<String, Double> reportSeconds = new HashMap<>();
+        Map<String, Position> positions = new HashMap<>();
+        List<Update> updates = new ArrayList<>();
+        while (generator.getNextUpdateSeconds() < 16) {
+            double seconds = generator.getNextUpdateSeconds();
+            Update update = generator.createNextUpdate();
+            updates.add(update);
+            Position position = toPosition(update.getFixes(0));
+            Position previous = positions.put(update.getTruckId(), position);
+            if (previous != null) {
+                assertThat(seconds - reportSeconds.get(update.getTruckId())).isCloseTo(5, within(0.25));
+                // Each fix is up to 150 m from the truck.
+                assertThat(previous.getMetersTo(position)).isLessThan(150 + 2 * 150);
+            }
+            reportSeconds.put(update.getTruckId(), seconds);
+        }
+        assertThat(positions).hasSize(10_000);
+        assertThat(computeShare(updates, Update::hasPricePerMile)).isCloseTo(0.05, within(0.005));
     }
 
     @Test
