@@ -75,6 +75,12 @@ final class ImportCommand implements Callable<Integer> {
     boolean lacksHeader;
 
     @Option(
+            names = "--multiline-cells",
+            description =
+                    "A quoted CSV cell may span lines, as in RFC 4180. Rows between stray quotes then become text.")
+    boolean allowsLineBreaks;
+
+    @Option(
             names = "--truck-id",
             paramLabel = "ID",
             description = "The truck of all rows, for a file without an id column.")
@@ -105,6 +111,7 @@ final class ImportCommand implements Callable<Integer> {
                 timeZone,
                 timeFormat,
                 !lacksHeader,
+                allowsLineBreaks,
                 new ColumnMapping(columnAssignments, ignoredColumns, truckId)));
         boolean readsStandardInput = file.toString().equals("-");
         if (Files.isDirectory(file)) {

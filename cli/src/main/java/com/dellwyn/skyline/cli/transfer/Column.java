@@ -22,6 +22,9 @@ enum Column {
     EQUIPMENT("", "trailer"),
     LAT("latitude", ""),
     LON("longitude lng long", ""),
+    LAT_HEMISPHERE("ns northsouth latdir latref latitudedirection latitudehemisphere latituderef gpslatituderef", ""),
+    LON_HEMISPHERE("ew eastwest londir lonref longitudedirection longitudehemisphere longituderef gpslongituderef", ""),
+    VALID("isvalid validity gpsvalid fixvalid validfix positionvalid locationvalid", ""),
     WEIGHT("", "probability"),
     ACCURACY_METERS("accuracy", "acc radius"),
     AVAILABLE("", "availability booked"),
@@ -73,6 +76,11 @@ enum Column {
         return this == OBSERVED_AT_MS ? OBSERVED_AT : this;
     }
 
+    /** Returns whether the column only changes how the others are read. */
+    boolean isQualifier() {
+        return this == LAT_HEMISPHERE || this == LON_HEMISPHERE || this == VALID;
+    }
+
     boolean isText() {
         return this == TRUCK_ID || this == EQUIPMENT;
     }
@@ -102,7 +110,7 @@ enum Column {
                 || (word.length() >= MIN_AFFIX_LENGTH && (normalized.startsWith(word) || normalized.endsWith(word)));
     }
 
-    private static Stream<String> splitWords(String text) {
+    static Stream<String> splitWords(String text) {
         return WORD_BOUNDARY.splitAsStream(text).filter(word -> !word.isEmpty());
     }
 

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -46,7 +48,10 @@ record CsvHeader(
             .toList();
 
     /** Consumes the lines up to and including the header. */
-    static CsvHeader readHeader(BufferedReader reader, ColumnMapping mapping) throws IOException {
+    static CsvHeader readHeader(BufferedReader reader, ImportOptions options) throws IOException {
+        ColumnMapping mapping = options.columns();
+        // By separator, the preceding lines from the one on which a quoted cell is left open.
+        Map<CSVFormat, String> openTexts = new HashMap<>();
         String firstLine = "";
         int skippedLineCount = 0;
         // A line with known names but no truck id is a title if a header follows, and otherwise the faulty header.
@@ -57,14 +62,25 @@ record CsvHeader(
                 break;
             }
             for (CSVFormat format : FORMATS) {
-                List<String> names = splitLine(line, lineNumber, format);
+                String joinedText = openTexts.merge(format, line, (openText, _) -> openText + "\n" + line);
+                boolean isClosed = joinedText.isEmpty()
+                        || !splitLine(joinedText, lineNumber, format).isEmpty();
+                if (isClosed) {
+                    openTexts.remove(format);
+                }
+                String text = isClosed ? joinedText : line;
+                List<String> names = splitLine(text, lineNumber, format);
+                int continuedLineCount = CharMatcher.is('\n').countIn(text);
                 List<Column> columns = names.stream()
                         .map(mapping::findColumn)
                         .filter(Objects::nonNull)
                         .toList();
                 boolean hasId = columns.contains(Column.TRUCK_ID);
                 if (hasId ? columns.size() > 1 : !columns.isEmpty() && mapping.getTruckId() != null) {
-                    return createHeader(format, lineNumber, names, skippedLineCount, mapping);
+                    if (continuedLineCount > 0 && !options.allowsLineBreaks()) {
+                        throw CsvRows.createLineBreakError(lineNumber - continuedLineCount);
+                    }
+                    return createHeader(format, lineNumber, names, skippedLineCount - continuedLineCount, mapping);
                 }
                 if (fallback.isEmpty() && !columns.isEmpty() && names.size() > 1) {
                     int fallbackLineNumber = lineNumber;

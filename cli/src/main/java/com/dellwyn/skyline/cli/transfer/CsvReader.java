@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvReader {
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
 
+    private final ImportOptions options;
     private final ColumnMapping mapping;
     private final UpdateSink sink;
     private final RowParser rowParser;
@@ -39,12 +40,14 @@ final class CsvReader {
     private record Section(
             CsvHeader header,
             CsvRowParser parser,
-            CsvAmbiguities ambiguities,
+            SplitValueDetector splitValues,
+            QualifierDetector qualifiers,
             TruncationDetector truncation,
             boolean isPossibleExport) {}
 
-    CsvReader(CsvHeader header, ColumnMapping mapping, RowParser rowParser, UpdateSink sink) {
-        this.mapping = mapping;
+    CsvReader(CsvHeader header, ImportOptions options, RowParser rowParser, UpdateSink sink) {
+        this.options = options;
+        this.mapping = options.columns();
         this.rowParser = rowParser;
         this.sink = sink;
         section = startSection(header);
@@ -60,9 +63,9 @@ final class CsvReader {
         if (header.skippedLineCount() > 0) {
             sink.onNote("The header is at line " + header.lineNumber() + ". The lines above it were skipped.");
         }
-        new CsvRows(reader, header)
-                .forEachRow((cells, source, lineNumber, isLast) ->
-                        readRow(cells, source, lineNumber, !isLast || hasFinalLineEnding.getAsBoolean()));
+        new CsvRows(reader, header, options.allowsLineBreaks())
+                .forEachRow((cells, lineNumber, isLast) ->
+                        readRow(cells, lineNumber, !isLast || hasFinalLineEnding.getAsBoolean()));
 
         passUpdates();
         return rowCount;
@@ -80,19 +83,15 @@ final class CsvReader {
         return new Section(
                 header,
                 parser,
-                new CsvAmbiguities(header, parser),
+                new SplitValueDetector(header, parser),
+                new QualifierDetector(header, options),
                 new TruncationDetector(header),
                 LegacyExports.matchesCsvHeader(header));
     }
 
-    private void readRow(List<String> cells, String source, long lineNumber, boolean hasLineEnding) {
+    private void readRow(List<String> cells, long lineNumber, boolean hasLineEnding) {
         if (isBlank(cells) || section.header.isRepeatedBy(cells)) {
             return;
-        }
-        if (section.ambiguities.hasEnclosedRows(cells, source)) {
-            throw new IllegalArgumentException(
-                    "line " + lineNumber + ": a quoted cell starts in this row and holds"
-                            + " the rows below it; delete the stray quotes, or the line breaks of the cell; nothing was imported");
         }
         CsvHeader nextHeader = section.header.findNextHeader(
                 cells,
@@ -106,7 +105,7 @@ final class CsvReader {
         }
         rowCount++;
         BadValueException truncation = hasLineEnding ? null : section.truncation.findTruncation(cells);
-        BadValueException ambiguity = truncation != null ? truncation : section.ambiguities.findSplitValue(cells);
+        BadValueException ambiguity = truncation != null ? truncation : section.splitValues.findSplitValue(cells);
         CsvRowParser.Result row = section.parser.parseCells(cells);
         if ((row.failure() != null || cells.size() == 1)
                 && section.header.mayHoldHeader(cells, mapping)
@@ -131,6 +130,7 @@ final class CsvReader {
             if (failure != null) {
                 throw failure;
             }
+            section.qualifiers.checkRow(cells);
             group.addRow(row.values());
             group.isPossibleExport &= section.isPossibleExport && LegacyExports.matchesCsvRow(section.header, cells);
             section.truncation.addCompleteRow(cells);

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.cli.transfer;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
@@ -15,8 +16,6 @@ import java.util.concurrent.CompletionException;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
-import org.apache.commons.io.input.TeeReader;
-import org.apache.commons.io.output.StringBuilderWriter;
 
 /**
  * Splits the text below a header into rows. It works one batch ahead of the caller on another thread, because the
@@ -24,27 +23,33 @@ import org.apache.commons.io.output.StringBuilderWriter;
  */
 final class CsvRows {
     private static final int BATCH_CHARACTER_COUNT = 1 << 18;
+    private static final CharMatcher LINE_BREAKS = CharMatcher.anyOf("\r\n");
 
     interface RowConsumer {
-        /** {@code source} is the unparsed text of a row that spans lines, and otherwise may be empty. */
-        void acceptRow(List<String> cells, String source, long lineNumber, boolean isLast);
+        void acceptRow(List<String> cells, long lineNumber, boolean isLast);
     }
 
-    private record Row(CSVRecord cells, String source, long lineNumber, boolean isLast) {}
+    private record Row(CSVRecord cells, long lineNumber, boolean isLast) {}
 
     private final CSVParser parser;
     private final PeekingIterator<CSVRecord> records;
-    // The characters that the parser has read, from position sourceOffset on.
-    private final StringBuilder sourceBuffer = new StringBuilder();
     private final long headerLineNumber;
+    private final boolean allowsLineBreaks;
     private long nextLineNumber;
-    private long sourceOffset;
 
-    CsvRows(Reader reader, CsvHeader header) throws IOException {
-        parser = CSVParser.parse(new TeeReader(reader, new StringBuilderWriter(sourceBuffer)), header.format());
+    CsvRows(Reader reader, CsvHeader header, boolean allowsLineBreaks) throws IOException {
+        this.allowsLineBreaks = allowsLineBreaks;
+        parser = CSVParser.parse(reader, header.format());
         records = Iterators.peekingIterator(parser.iterator());
         headerLineNumber = header.lineNumber();
         nextLineNumber = headerLineNumber + 1;
+    }
+
+    /** A cell with a line break has the same text as rows between two stray quotes, so only the user can tell which it is. */
+    static IllegalArgumentException createLineBreakError(long lineNumber) {
+        return new IllegalArgumentException(
+                "line " + lineNumber + ": a quoted cell holds a line break; delete the stray"
+                        + " quotes, or pass --multiline-cells if the line break is part of the text; nothing was imported");
     }
 
     /** Passes each row and its first line's number to {@code consumer}, on the calling thread. */
@@ -52,8 +57,8 @@ final class CsvRows {
         List<Row> batch = readBatch();
         while (!batch.isEmpty()) {
             CompletableFuture<List<Row>> nextBatch = CompletableFuture.supplyAsync(this::readBatch);
-            batch.forEach(row -> consumer.acceptRow(
-                    Arrays.asList(row.cells().values()), row.source(), row.lineNumber(), row.isLast()));
+            batch.forEach(
+                    row -> consumer.acceptRow(Arrays.asList(row.cells().values()), row.lineNumber(), row.isLast()));
             try {
                 batch = nextBatch.join();
             } catch (CompletionException e) {
@@ -65,7 +70,6 @@ final class CsvRows {
 
     private List<Row> readBatch() {
         List<Row> batch = new ArrayList<>();
-        int endIndex = 0;
         while (batch.isEmpty()
                 || batch.getLast().cells().getCharacterPosition()
                                 - batch.getFirst().cells().getCharacterPosition()
@@ -77,19 +81,12 @@ final class CsvRows {
             CSVRecord cells = Objects.requireNonNull(records.next());
             nextLineNumber = headerLineNumber + parser.getCurrentLineNumber() + 1;
             boolean isLast = !hasNextRecord(nextLineNumber);
-            endIndex = isLast ? sourceBuffer.length() : getSourceIndex(Objects.requireNonNull(records.peek()));
-            String source = isLast || nextLineNumber > lineNumber + 1
-                    ? sourceBuffer.substring(getSourceIndex(cells), endIndex)
-                    : "";
-            batch.add(new Row(cells, source, lineNumber, isLast));
+            if (!allowsLineBreaks && cells.stream().anyMatch(LINE_BREAKS::matchesAnyOf)) {
+                throw createLineBreakError(lineNumber);
+            }
+            batch.add(new Row(cells, lineNumber, isLast));
         }
-        sourceBuffer.delete(0, endIndex);
-        sourceOffset += endIndex;
         return batch;
-    }
-
-    private int getSourceIndex(CSVRecord record) {
-        return Math.toIntExact(record.getCharacterPosition() - sourceOffset);
     }
 
     private boolean hasNextRecord(long lineNumber) {

@@ -37,9 +37,9 @@ public final class FleetReader {
             case CSV ->
                 new CsvReader(
                                 options.hasHeader()
-                                        ? CsvHeader.readHeader(reader, options.columns())
+                                        ? CsvHeader.readHeader(reader, options)
                                         : CsvHeader.createPositional(reader, options.columns()),
-                                options.columns(),
+                                options,
                                 rowParser,
                                 sink)
                         .readRows(reader, text::isAtLineStart);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param encoding applies unless the file has a byte order mark
  * @param timeZone the zone of times without an offset, which are errors if it is null
  * @param timeFormat a {@link java.time.format.DateTimeFormatter} pattern that replaces RFC 3339
+ * @param allowsLineBreaks whether a quoted CSV cell may span lines, as in RFC 4180
  */
 public record ImportOptions(
         @Nullable FileFormat format,
@@ -18,4 +19,5 @@ public record ImportOptions(
         @Nullable ZoneId timeZone,
         @Nullable String timeFormat,
         boolean hasHeader,
+        boolean allowsLineBreaks,
         ColumnMapping columns) {}

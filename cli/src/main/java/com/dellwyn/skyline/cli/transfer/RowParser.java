@@ -3,6 +3,7 @@ package com.dellwyn.skyline.cli.transfer;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
 import com.google.common.base.CharMatcher;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -19,6 +20,8 @@ final class RowParser {
     private final Update.Builder update = Update.newBuilder();
     private final Fix.Builder fix = Fix.newBuilder();
     private String fieldTimesCell = "";
+    private int latitudeSign;
+    private int longitudeSign;
 
     RowParser(ImportOptions options) {
         defaultTruckId = Objects.requireNonNullElse(options.columns().getTruckId(), "");
@@ -29,6 +32,8 @@ final class RowParser {
         update.clear().setTruckId(defaultTruckId);
         fix.clear();
         fieldTimesCell = "";
+        latitudeSign = 0;
+        longitudeSign = 0;
     }
 
     /** Sets a field. {@code text} is trimmed unless it is a truck id, and is empty only if it is text. */
@@ -41,6 +46,9 @@ final class RowParser {
             case HOURS_LEFT -> update.setHoursLeft(numberParser.parseNumber(column, text));
             case LAT -> fix.setLat(numberParser.parseNumber(column, text));
             case LON -> fix.setLon(numberParser.parseNumber(column, text));
+            case LAT_HEMISPHERE -> latitudeSign = parseHemisphere(column, text, "north", "south");
+            case LON_HEMISPHERE -> longitudeSign = parseHemisphere(column, text, "east", "west");
+            case VALID -> checkIsValid(text);
             case WEIGHT -> fix.setWeight(numberParser.parseNumber(column, text));
             case OBSERVED_AT, OBSERVED_AT_MS -> update.setObservedAtMs(timeParser.parseTimeMs(column, text));
             case FIELD_TIMES_MS -> fieldTimesCell = text;
@@ -67,6 +75,12 @@ final class RowParser {
             throw new BadValueException("truck_id is missing");
         }
         finishFix();
+        if (latitudeSign != 0 || longitudeSign != 0) {
+            for (Fix.Builder rowFix : update.getFixesBuilderList()) {
+                rowFix.setLat(applyHemisphere(Column.LAT, rowFix.getLat(), latitudeSign));
+                rowFix.setLon(applyHemisphere(Column.LON, rowFix.getLon(), longitudeSign));
+            }
+        }
         if (!fieldTimesCell.isEmpty()) {
             FieldTimesText.applyCell(fieldTimesCell, update);
         }
@@ -103,6 +117,39 @@ final class RowParser {
                     "it is not valid text in the file's encoding: save the file as UTF-8, or pass --encoding");
         }
         return text;
+    }
+
+    /** Returns the sign of the coordinates in the hemisphere that {@code text} names by a word or its initial. */
+    private static int parseHemisphere(Column column, String text, String positiveName, String negativeName)
+            throws BadValueException {
+        for (String name : List.of(positiveName, negativeName)) {
+            if (text.equalsIgnoreCase(name) || text.equalsIgnoreCase(name.substring(0, 1))) {
+                return name.equals(positiveName) ? 1 : -1;
+            }
+        }
+        throw new BadValueException(
+                column.fieldName, text, "expected " + positiveName + " or " + negativeName + ", or its initial");
+    }
+
+    /** {@code sign} is 0 if the row names no hemisphere. */
+    private static double applyHemisphere(Column column, double degrees, int sign) throws BadValueException {
+        if (sign > 0 && degrees < 0) {
+            throw new BadValueException(
+                    column.fieldName, String.valueOf(degrees), "its sign contradicts the hemisphere of the row");
+        }
+        return sign < 0 && degrees > 0 ? -degrees : degrees;
+    }
+
+    /** NMEA has the status A for a valid position, and V for a void one. */
+    private static void checkIsValid(String text) throws BadValueException {
+        boolean isValid = switch (text.toLowerCase(Locale.ROOT)) {
+            case "a", "valid" -> true;
+            case "v", "void", "invalid" -> false;
+            default -> parseBoolean(Column.VALID, text);
+        };
+        if (!isValid) {
+            throw new BadValueException(Column.VALID.fieldName, text, "the row is marked as invalid");
+        }
     }
 
     private static boolean parseBoolean(Column column, String text) throws BadValueException {

@@ -70,7 +70,7 @@ final class ColumnMappingTest {
         var mapping = new ColumnMapping(splitWords(assignments), splitWords(ignoredNames), truckId);
         return ParsedFile.parseBytes(
                 text.replace("\\n", "\n").getBytes(UTF_8),
-                new ImportOptions(null, UTF_8, ZoneOffset.UTC, null, hasHeader, mapping));
+                new ImportOptions(null, UTF_8, ZoneOffset.UTC, null, hasHeader, false, mapping));
     }
 
     private static List<String> splitWords(String text) {

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.cli.transfer;
 
+import static com.dellwyn.skyline.cli.transfer.ParsedFile.parseMultilineText;
 import static com.dellwyn.skyline.cli.transfer.ParsedFile.parseText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that are well-formed, but whose literal reading is not what they mean. In the value sources, / ends a line. */
 final class DamagedFileTest {
@@ -73,7 +73,7 @@ final class DamagedFileTest {
                 "truck_id,price,rating,lat,lon,notes/A,2,4,41,-87,\"Call first/Load 42,000\"/B,2,4,41,-87,/"
             })
     void readsValidRowsThatResembleHeadersOrEnclosedRows(String text) throws IOException {
-        assertThat(parseText(text.replace('/', '\n')).getTruckIds()).containsExactly("A", "B");
+        assertThat(parseMultilineText(text.replace('/', '\n')).getTruckIds()).containsExactly("A", "B");
     }
 
     @Test
@@ -186,7 +186,7 @@ final class DamagedFileTest {
                 "truck_id,lat,lon,notes/A,41.5,-87.5,\"12 Main St,/Chicago, IL, 60601\"/B,41.6,-87.6,/"
             })
     void readsTrailingSeparatorsShortRowsAndMultiLineNotes(String text) throws IOException {
-        ParsedFile file = parseText(text.replace('/', '\n'));
+        ParsedFile file = parseMultilineText(text.replace('/', '\n'));
 
         assertThat(file.errors()).isEmpty();
         assertThat(file.getTruckIds()).containsExactly("A", "B");
@@ -273,7 +273,6 @@ final class DamagedFileTest {
 
     /** The same bytes are a valid note, as in {@code Chicago,IL,60601}. */
     @Test
-    @ExpectedToFail(value = "an invalid row without a number reads as text", withExceptions = AssertionError.class)
     void strayQuotesAroundAnInvalidRowWithoutANumberAreRefused() {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> parseText("truck_id,price,notes\nA,2,\"call\nB,unknown,53\"\n"));
@@ -281,23 +280,39 @@ final class DamagedFileTest {
 
     /** The same bytes are a valid note, as in {@code Doors 3, 4, 5}. */
     @Test
-    @ExpectedToFail(value = "a padded row with one value reads as prose", withExceptions = AssertionError.class)
     void strayQuotesAroundTheOnlyPaddedRowAreRefused() {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> parseText("truck_id,price,notes\nA,2,\"call\nB, 3, 53\"\n"));
     }
 
     @Test
-    void paddingIsJudgedPerRowInALargeFile() throws IOException {
+    void lineBreakIsRefusedAnywhereInALargeFile() throws IOException {
         String text = "truck_id,address,price\r\n"
                 + IntStream.range(0, 20_000)
-                        .mapToObj("T%d,\"Via Roma, 12\r\nMilano, 20121\",2.1\r\n"::formatted)
-                        .collect(Collectors.joining());
+                        .mapToObj("T%d,\"Via Roma, 12\",2.1\r\n"::formatted)
+                        .collect(Collectors.joining())
+                + "A, \"call, 2\rB, 53\", 3\r\n";
 
-        assertThat(parseText(text).updates()).hasSize(20_000);
+        assertThat(parseMultilineText(text).updates()).hasSize(20_001);
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> parseText(text + "A, \"call, 2\r\nB, 53\", 3\r\n"))
-                .withMessageContainingAll("line 40002", "stray quotes");
+                .isThrownBy(() -> parseText(text))
+                .withMessageContainingAll("line 20002", "stray quotes", "--multiline-cells");
+    }
+
+    @Test
+    void headerWithALineBreakNeedsTheOptionToo() throws IOException {
+        String text = "Fleet\nsite,\"driver\n\nname\",truck_id,\"price\nper mile\",notes\nYard,Ann,A,2,\n";
+
+        assertThat(parseMultilineText(text)).isEqualTo(parseText("truck_id,price\nA,2\n"));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parseText(text))
+                .withMessageContainingAll("line 2", "--multiline-cells");
+    }
+
+    @Test
+    void titleWithAnOpenQuoteIsSkipped() throws IOException {
+        assertThat(parseText("\"Fleet report\ntruck_id,price\nA,2\n").getTruckIds())
+                .containsExactly("A");
     }
 
     @ParameterizedTest
@@ -332,6 +347,7 @@ final class DamagedFileTest {
                 null,
                 "M/d/yyyy H:mm " + (time.endsWith("Time") ? "zzzz" : "z"),
                 true,
+                false,
                 ParsedFile.DEFAULT_OPTIONS.columns());
 
         assertThat(ParsedFile.parseBytes(("truck_id,time\nA," + time).getBytes(UTF_8), options)
@@ -360,7 +376,7 @@ final class DamagedFileTest {
             if (Character.isWhitespace(character) || Character.isSpaceChar(character)) {
                 Update truck = TRUCK.toBuilder().setTruckId("T" + character).build();
 
-                assertThat(parseText(exportCsv(truck)).updates()).containsExactly(truck);
+                assertThat(parseMultilineText(exportCsv(truck)).updates()).containsExactly(truck);
             }
         }
     }

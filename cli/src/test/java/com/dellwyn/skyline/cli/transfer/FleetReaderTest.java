@@ -73,7 +73,7 @@ final class FleetReaderTest {
 
     @Test
     void decodesByByteOrderMarkOrOptionAndNamesUndecodableRows() throws IOException {
-        var latinOptions = new ImportOptions(null, ISO_8859_1, null, null, true, DEFAULT_OPTIONS.columns());
+        var latinOptions = new ImportOptions(null, ISO_8859_1, null, null, true, false, DEFAULT_OPTIONS.columns());
         assertThat(parseBytes(CLEAN.getBytes(UTF_16), DEFAULT_OPTIONS).updates())
                 .isEqualTo(EXPECTED);
         assertThat(parseBytes(CLEAN.getBytes(ISO_8859_1), latinOptions).updates())
@@ -104,7 +104,8 @@ final class FleetReaderTest {
             A,3,4,8,41,-88,1         | price_per_mile is "3.0"; an earlier row of this truck, from line 2 on, has "2.0"
             """)
     void skipsTheWholeTruckOfABadRow(String badRow, String message) throws IOException {
-        ParsedFile file = parseText(HEADER + "A,2,4,8,42,-88,1\n\"B\nC\",2,4,8,41,-88,1\n\n" + badRow);
+        ParsedFile file =
+                ParsedFile.parseMultilineText(HEADER + "A,2,4,8,42,-88,1\n\"B\nC\",2,4,8,41,-88,1\n\n" + badRow);
 
         assertThat(file.getTruckIds()).containsExactly("B\nC");
         assertThat(file.errors())
@@ -212,6 +213,7 @@ final class FleetReaderTest {
                 ZoneId.of("America/Chicago"),
                 "M/d/yyyy H:mm:ss",
                 true,
+                false,
                 new ColumnMapping(List.of(), List.of("Driver"), null));
         String text = "truck_id,time,driver\nA,11/14/2023 16:13:20,Ann\nB,11/5/2023 1:30:00,Bo";
         ParsedFile file = parseBytes(text.getBytes(UTF_8), options);

@@ -11,7 +11,14 @@ import java.util.List;
 /** What the importer would send and report for a file. */
 record ParsedFile(List<Update> updates, List<String> errors) implements UpdateSink {
     static final ImportOptions DEFAULT_OPTIONS =
-            new ImportOptions(null, UTF_8, null, null, true, new ColumnMapping(List.of(), List.of(), null));
+            new ImportOptions(null, UTF_8, null, null, true, false, new ColumnMapping(List.of(), List.of(), null));
+
+    static final ImportOptions MULTILINE_OPTIONS =
+            new ImportOptions(null, UTF_8, null, null, true, true, DEFAULT_OPTIONS.columns());
+
+    static ParsedFile parseMultilineText(String text) throws IOException {
+        return parseBytes(text.getBytes(UTF_8), MULTILINE_OPTIONS);
+    }
 
     static ParsedFile parseText(String text) throws IOException {
         return parseBytes(text.getBytes(UTF_8), DEFAULT_OPTIONS);

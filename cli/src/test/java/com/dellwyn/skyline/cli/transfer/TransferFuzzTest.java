@@ -78,7 +78,7 @@ final class TransferFuzzTest {
             List<Update> fleet = createFleet(random).stream()
                     .map(truck -> format == FileFormat.CSV ? truck : addBackupState(truck, random))
                     .toList();
-            ParsedFile file = ParsedFile.parseBytes(exportFleet(format, fleet), ParsedFile.DEFAULT_OPTIONS);
+            ParsedFile file = ParsedFile.parseBytes(exportFleet(format, fleet), ParsedFile.MULTILINE_OPTIONS);
             assertThat(file.errors()).as("seed %d", seed).isEmpty();
             assertThat(file.updates()).as("seed %d", seed).containsExactlyInAnyOrderElementsOf(fleet);
         }
@@ -108,7 +108,7 @@ final class TransferFuzzTest {
                 bytes = mutateBytes(bytes, random);
             }
             try {
-                ParsedFile file = ParsedFile.parseBytes(bytes, ParsedFile.DEFAULT_OPTIONS);
+                ParsedFile file = ParsedFile.parseBytes(bytes, ParsedFile.MULTILINE_OPTIONS);
                 errorCount += file.errors().size();
                 assertThat(file.errors())
                         .as("seed %d", seed)
@@ -159,7 +159,8 @@ final class TransferFuzzTest {
 
             ParsedFile file = ParsedFile.parseBytes(
                     text.toString().getBytes(UTF_8),
-                    new ImportOptions(null, UTF_8, null, null, true, new ColumnMapping(assignments, List.of(), null)));
+                    new ImportOptions(
+                            null, UTF_8, null, null, true, true, new ColumnMapping(assignments, List.of(), null)));
 
             assertThat(file.errors()).as("seed %d", seed).isEmpty();
             assertThat(file.updates()).as("seed %d", seed).containsExactlyInAnyOrderElementsOf(fleet);
@@ -230,6 +231,7 @@ final class TransferFuzzTest {
                 random.nextBoolean() ? null : ZoneId.of("America/Chicago"),
                 timeFormat,
                 hasHeader,
+                true,
                 mapping);
     }
 
