@@ -226,6 +226,19 @@ function defineTests(browserName) {
     await waitForTrucks(page, [MARKUP_ID]);
   });
 
+  test("shows no answer for a truncated link", async () => {
+    for (const prefix of ["#", "?"]) {
+      await page.goto(`${cluster.url}/${prefix}lat=39.74&lon=-104.99&equipment`);
+      await waitForText(page, "#query-error", /^Not applied. The link has "equipment" without a value/);
+      await page.goto(`${cluster.url}/${prefix}lat=39.74`);
+      await waitForText(page, "#query-error", /^Not applied. Longitude is empty/);
+      await waitForText(page, "#connection", /^Invalid query$/);
+      await waitForTrucks(page, []);
+    }
+    await enterValue("#lon", "-104.99");
+    await waitForText(page, "#answer-summary", /for 39.74, -104.99 /);
+  });
+
   test("says why an answer is empty", async () => {
     await enterValue("#max_price_per_mile", "0.1");
     await waitForText(page, "#empty-answer", /^No available truck meets this query/);
@@ -416,7 +429,7 @@ function defineTests(browserName) {
   test("centers the map on the pickup of a new link with the same radius", async () => {
     const map = await getBounds(page, "#map-trucks");
     for (const lon of [-87.63, -86.9]) {
-      await page.goto(`${cluster.url}/#lon=${lon}&max_distance_miles=50`);
+      await page.goto(`${cluster.url}/#lat=41.88&lon=${lon}&max_distance_miles=50`);
       await waitForText(page, "#answer-summary", new RegExp(`^\\d+ trucks? for 41.88, ${lon} `));
       await waitForText(page, "#scale-bar", /^20 mi$/);
       await waitUntilEqual(async () => Math.abs((await getBounds(page, "#pickup")).centerX - map.centerX) < 2, true);

@@ -1,7 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Viewport } from "../../server/src/main/resources/console/map/viewport.js";
-import { formatAge, formatProbability } from "../../server/src/main/resources/console/model/columns.js";
+import {
+  PLOT_COLUMNS,
+  formatAge,
+  formatProbability,
+  sortRows,
+} from "../../server/src/main/resources/console/model/columns.js";
 import { describeVerdict } from "../../server/src/main/resources/console/model/exclusion.js";
 import {
   EARTH_RADIUS_MILES,
@@ -11,7 +16,7 @@ import {
   projectPosition,
   unprojectPoint,
 } from "../../server/src/main/resources/console/model/geometry.js";
-import { parseQuery } from "../../server/src/main/resources/console/model/query.js";
+import { parseLink, parseQuery } from "../../server/src/main/resources/console/model/query.js";
 import { createRow } from "../../server/src/main/resources/console/model/rows.js";
 
 /**
@@ -97,6 +102,35 @@ test("a verdict's probability is on the stated side of its threshold", () => {
       );
       assert.equal(Number(/probability (\S+)/.exec(text)?.[1]) >= threshold, in_answer, text);
     }
+  }
+});
+
+test("ties go to the nearer truck, and then to the lower id in UTF-8 order", () => {
+  const row = createRow(createExplanation([1, 0, 1]));
+  const expectedRows = [
+    { ...row, id: "z", distance: 1, probability: 0.5 - 1e-16 },
+    ...["T10", "T9", "T90", "\uff21", "\u{1f69a}"].map((id) => ({ ...row, id, distance: 2 })),
+  ];
+  for (const column of PLOT_COLUMNS.filter(({ title }) => !title.startsWith("Distance"))) {
+    for (const isDescending of [false, true]) {
+      assert.deepEqual(sortRows([...expectedRows].reverse(), column, isDescending), expectedRows, column.title);
+    }
+  }
+});
+
+test("a link with one coordinate, or with a name without a value, is invalid", () => {
+  for (const [fragment, ...expectedNames] of [
+    [""],
+    ["threshold=0.5"],
+    ["lat=1&lon=2&min_rating=&"],
+    ["lat=39.74", "lon"],
+    ["lat=39.74&", "lon"],
+    ["lat=39.74&lon", "lon"],
+    ["lon=-104.99&threshold=0.5", "lat"],
+    ["lat=1&lon=2&max_distance_miles", "max_distance_miles"],
+    ["equipment&lat=1&lon=2", "equipment"],
+  ]) {
+    assert.deepEqual([...parseQuery(parseLink(fragment)).errorsByName.keys()], expectedNames, fragment);
   }
 });
 

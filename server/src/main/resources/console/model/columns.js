@@ -82,7 +82,12 @@ export const PRICE = createNumericColumn("Price ($/mi)", (row) => row.price, cre
 export const RATING = createNumericColumn("Rating", (row) => row.rating, formatHundredths, "higher");
 export const HOURS = createNumericColumn("Hours", (row) => row.hours, formatHundredths, "higher");
 export const DISTANCE = createNumericColumn("Distance (mi)", (row) => row.distance, createNumberFormat(1), "lower");
-const PROBABILITY = createNumericColumn("Probability", (row) => row.probability, formatProbability, "higher");
+const PROBABILITY = {
+  ...createNumericColumn("Probability", (row) => row.probability, formatProbability, "higher"),
+  // Probabilities that differ only by the rounding of their sums are ties.
+  /** @type {Column["compareRows"]} */
+  compareRows: (left, right) => Math.round(left.probability * 1e12) - Math.round(right.probability * 1e12),
+};
 
 /** @type {Column} */
 const FIX_AGE = {
@@ -122,12 +127,27 @@ export function findRange(rows, { getValue }) {
 }
 
 /**
- * Ties are ordered by id, so that equal rows keep their order between frames.
+ * Compares code points, which is the order of UTF-8 bytes. The operator < compares UTF-16 units, which is not.
+ * @param {string} left
+ * @param {string} right
+ */
+function compareIds(left, right) {
+  let index = 0;
+  while (index < left.length && left[index] === right[index]) {
+    index++;
+  }
+  return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
+}
+
+/**
+ * In both directions, ties go to the nearer truck and then to the lower id.
  * @param {Iterable<Row>} rows
  * @param {Column} column
  * @param {boolean} isDescending
  */
 export function sortRows(rows, { compareRows }, isDescending) {
   const sign = isDescending ? -1 : 1;
-  return [...rows].sort((left, right) => sign * compareRows(left, right) || (left.id < right.id ? -1 : 1));
+  return [...rows].sort(
+    (left, right) => sign * compareRows(left, right) || left.distance - right.distance || compareIds(left.id, right.id),
+  );
 }

@@ -16,6 +16,7 @@ const NUMERIC_PARAMETERS = {
   min_hours_left: { label: "Min. hours", minimum: 0, maximum: 100 },
 };
 const LINK_ADVICE = "Correct it in the address bar.";
+const MISSING_VALUE = "(missing)";
 const COMMA_ADVICE = "Write no comma: 1000 is one thousand, and 2.5 is two and a half.";
 const DECIMAL_PATTERN = /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;
 
@@ -34,6 +35,22 @@ export function encodeQuery({ pickup, ...fields }) {
   return new URLSearchParams(
     PARAMETER_NAMES.filter((name) => values[name] !== undefined).map((name) => [name, String(values[name])]),
   );
+}
+
+/**
+ * Returns the parameters of a link with their defaults. The default pickup applies only as a whole, so a link with one
+ * coordinate is invalid. So is a name without "=", which is how a truncated link ends.
+ * @param {string} fragment
+ */
+export function parseLink(fragment) {
+  const parameters = new URLSearchParams(fragment.replace(/(^|&)[^&=]+(?=&|$)/g, `$&=${MISSING_VALUE}`));
+  const hasPickup = parameters.has("lat") || parameters.has("lon");
+  for (const [name, value] of encodeQuery(DEFAULT_QUERY)) {
+    if (!parameters.has(name)) {
+      parameters.set(name, hasPickup && name in DEFAULT_QUERY.pickup ? "" : value);
+    }
+  }
+  return parameters;
 }
 
 /**
@@ -82,6 +99,9 @@ export function parseQuery(parameters) {
 function validateParameter(name, text) {
   if (!PARAMETER_NAMES.includes(name)) {
     return `The link has "${name}", but the parameters are ${PARAMETER_NAMES.join(", ")}. ${LINK_ADVICE}`;
+  }
+  if (text === MISSING_VALUE) {
+    return `The link has "${name}" without a value, so it may be truncated.`;
   }
   if (name === "equipment") {
     return "";

@@ -1,5 +1,5 @@
 /** @import {Store} from "../model/store.js" */
-import { DEFAULT_QUERY, PARAMETER_NAMES, encodeQuery, isSameQuery, parseQuery } from "../model/query.js";
+import { DEFAULT_QUERY, PARAMETER_NAMES, encodeQuery, isSameQuery, parseLink, parseQuery } from "../model/query.js";
 import { getElement } from "./dom.js";
 
 /** Browsers limit the rate of history updates. */
@@ -48,8 +48,7 @@ export function mountQueryForm(store) {
   }
 
   function applyFragment() {
-    const parameters = new URLSearchParams(location.hash.slice(1));
-    encodeQuery(DEFAULT_QUERY).forEach((value, name) => parameters.has(name) || parameters.set(name, value));
+    const parameters = parseLink(location.hash.slice(1));
     const names = [...parameters.keys()];
     extraParameters = [...parameters].filter(
       ([name], index) => !PARAMETER_NAMES.includes(name) || names.indexOf(name) < index,
@@ -83,7 +82,7 @@ export function mountQueryForm(store) {
 function moveSearchToFragment() {
   const search = new URLSearchParams(location.search);
   if (location.hash ? PARAMETER_NAMES.some((name) => search.has(name)) : search.size > 0) {
-    const parameters = new URLSearchParams([...search, ...new URLSearchParams(location.hash.slice(1))]);
-    history.replaceState(null, "", `${location.pathname}#${parameters}`);
+    const fragment = [location.search.slice(1), location.hash.slice(1)].filter(Boolean).join("&");
+    history.replaceState(null, "", `${location.pathname}#${fragment}`);
   }
 }

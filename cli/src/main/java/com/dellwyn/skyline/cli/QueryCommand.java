@@ -19,11 +19,17 @@ final class QueryCommand extends ClientCommand {
     void runWithClient(SkylineClient client, PrintWriter out) {
         int rowLimit = query.getRowLimit(Integer.MAX_VALUE);
         SkylineResponse answer = client.querySkyline(query.toRequest());
+        List<Member> shown = query.getOrder().selectMembers(answer.getTrucksList(), rowLimit);
         if (query.json) {
-            out.println(Json.formatMessage(answer));
+            out.println(Json.formatMessage(
+                    query.isRanked()
+                            ? answer.toBuilder()
+                                    .clearTrucks()
+                                    .addAllTrucks(shown)
+                                    .build()
+                            : answer));
             return;
         }
-        List<Member> shown = query.order.selectMembers(answer.getTrucksList(), rowLimit);
         if (!shown.isEmpty()) {
             out.println(String.join("\n", AnswerTable.formatMembers(shown, "PROBABILITY")));
         }

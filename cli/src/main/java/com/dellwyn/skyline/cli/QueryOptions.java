@@ -27,12 +27,20 @@ final class QueryOptions {
     @Option(
             names = "--sort",
             paramLabel = "KEY",
-            description = "The table's order: distance (default), probability, price, rating or hours.")
-    AnswerTable.Order order = AnswerTable.Order.DISTANCE;
+            description = "The order: distance (default), probability, price, rating or hours.")
+    AnswerTable.@Nullable Order order;
 
-    @Option(names = "--rows", paramLabel = "COUNT", description = "The most rows in the table.")
+    @Option(names = "--rows", paramLabel = "COUNT", description = "The most trucks to print, also in JSON.")
     @Nullable
     Integer rowLimit;
+
+    AnswerTable.Order getOrder() {
+        return order == null ? AnswerTable.Order.DISTANCE : order;
+    }
+
+    boolean isRanked() {
+        return order != null || rowLimit != null;
+    }
 
     int getRowLimit(int defaultLimit) {
         if (rowLimit != null && rowLimit < 1) {
@@ -44,7 +52,7 @@ final class QueryOptions {
     SkylineRequest toRequest() {
         return pickup.createRequest()
                 .setThreshold(threshold)
-                .setIncludeDetails(details || !json)
+                .setIncludeDetails(details || !json || isRanked())
                 .build();
     }
 }

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.cli.output;
 
 import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.Truck;
+import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
@@ -14,10 +15,10 @@ import java.util.function.ToDoubleFunction;
 public final class AnswerTable {
     private static final MathContext PROBABILITY_PRECISION = new MathContext(4);
 
-    /** A sort key. The best value comes first. */
+    /** A sort key. The best value comes first. Ties go to the nearer truck, and then to the lower id in UTF-8 order. */
     public enum Order {
         DISTANCE(Member::getExpectedDistanceMiles),
-        PROBABILITY(member -> -member.getProbability()),
+        PROBABILITY(member -> -Math.rint(member.getProbability() * 1e12)),
         PRICE(member -> member.getTruck().getPricePerMile()),
         RATING(member -> -member.getTruck().getRating()),
         HOURS(member -> -member.getTruck().getHoursLeft());
@@ -33,7 +34,7 @@ public final class AnswerTable {
             return members.stream()
                     .sorted(Comparator.comparingDouble(key)
                             .thenComparingDouble(Member::getExpectedDistanceMiles)
-                            .thenComparing(Member::getTruckId))
+                            .thenComparing(Member::getTruckIdBytes, ByteString.unsignedLexicographicalComparator()))
                     .limit(limit)
                     .toList();
         }

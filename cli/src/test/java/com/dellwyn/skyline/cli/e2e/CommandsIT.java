@@ -89,6 +89,30 @@ final class CommandsIT {
     }
 
     @Test
+    void jsonOutputHasOnlyTheRequestedRows() {
+        cluster.startCommand("import examples/fleet.csv").awaitSuccess();
+        String options = " --json --sort price --rows 1" + QUERY;
+        String minCut = cluster.formatMinCutOption();
+        assertThat(parseJson(cluster.startCommand("query" + options, minCut).awaitSuccess())
+                        .get("trucks"))
+                .extracting(member -> member.get("truck_id").asText())
+                .containsExactly("T3");
+
+        try (Program watch = cluster.startCommand("watch" + options, minCut)) {
+            assertThat(watch.awaitOutput(text -> text.endsWith("\n")))
+                    .contains("\"T3\"")
+                    .doesNotContain("\"T1\"");
+            cluster.client.applyUpdates(
+                    List.of(Update.newBuilder().setTruckId("T3").setRemove(true).build()));
+            String output = watch.awaitOutput(text -> text.contains("\"removals\":[\"T3\"]") && text.endsWith("\n"));
+            Map<String, Double> answer = new HashMap<>();
+            output.lines()
+                    .forEach(line -> JsonApi.Socket.applyEntry(parseJson(line).at("/answers/0"), answer));
+            assertThat(answer).containsOnlyKeys("T1");
+        }
+    }
+
+    @Test
     void importReportsBadRowsByLineAndAppliesTheOthers() throws IOException {
         Path file = Files.writeString(directory.resolve("fleet.csv"), """
                 truck_id;price_per_mile;rating;hours_left;lat;lon
