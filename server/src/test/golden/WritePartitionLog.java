@@ -24,7 +24,10 @@ import java.util.zip.GZIPOutputStream;
  * Records random log entries of partition 0, as a released build applies them. Each is a length-delimited RowList: the
  * entry, then the chunks of the snapshot after it.
  *
- * <p>Usage: {@code java -cp 'RELEASE/lib/*' WritePartitionLog.java OUTPUT.gz}
+ * <p>Usage: {@code java -cp 'RELEASE/lib/*' WritePartitionLog.java OUTPUT.gz [REMOVAL_COUNT]}
+ *
+ * <p>With REMOVAL_COUNT, it instead removes that many trucks and expires their tombstones. Only the last entry then has a
+ * snapshot.
  */
 final Random random = new Random(1);
 
@@ -36,6 +39,7 @@ final List<Partition> partitions = List.of(new Partition(0), new Partition(1));
 final ByteArrayOutputStream recording = new ByteArrayOutputStream();
 long nowMs = 1_700_000_000_000L;
 long updateCount;
+boolean recordsSnapshots = true;
 
 final class Partition implements LedPartition {
     final int number;
@@ -61,12 +65,15 @@ final class Partition implements LedPartition {
     Effects applyCommand(Command.Builder command) {
         long elapsedMs = random.nextInt(40) == 0 ? Duration.ofHours(25).toMillis() : random.nextInt(100);
         long clockErrorMs = random.nextInt(10) == 0 ? random.nextInt(-600_000, 1_200_000) : 0;
-        command.setFormatVersion(Formats.VERSION).setTimeMs(nowMs + clockErrorMs).setElapsedMs(elapsedMs);
+        command.setFormatVersion(Formats.VERSION).setTimeMs(nowMs + clockErrorMs);
+        command.setElapsedMs(command.getElapsedMs() + elapsedMs);
         command.setPositionTtlMs(command.hasUpdates() ? 500 : 0);
         Effects effects = state.apply(state.getSequence() + 1, command.build());
         if (number == 0) {
             RowList.Builder step = RowList.newBuilder().addRows(command.build().toByteString());
-            Snapshots.captureState(state).get().forEach(chunk -> step.addRows(ByteString.copyFrom(chunk)));
+            if (recordsSnapshots) {
+                Snapshots.captureState(state).get().forEach(chunk -> step.addRows(ByteString.copyFrom(chunk)));
+            }
             try {
                 step.build().writeDelimitedTo(recording);
             } catch (IOException exception) {
@@ -96,6 +103,35 @@ final RemotePartitions remotes = new RemotePartitions() {
 };
 
 void main(String[] arguments) throws IOException {
+    if (arguments.length > 1) {
+        expireRemovals(Integer.parseInt(arguments[1]));
+    } else {
+        runRandomSteps();
+    }
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(Path.of(arguments[0])))) {
+        recording.writeTo(output);
+    }
+}
+
+/** Removes the trucks T0, T1 and so on at the time 10. */
+void expireRemovals(int removalCount) {
+    recordsSnapshots = false;
+    Partition partition = partitions.getFirst();
+    UpdateBatch.Builder batch = UpdateBatch.newBuilder();
+    for (int index = 0; index < removalCount; index++) {
+        Operation.Builder operation = batch.addOperationsBuilder().setTruckId(ByteString.copyFromUtf8("T" + index));
+        operation.addUpdatesBuilder().setRemove(true).setTimeMs(10);
+        operation.getGrantBuilder().setEpoch(1);
+    }
+    partition.applyCommand(Command.newBuilder().setUpdates(UpdateBatches.newBuilder().addBatches(batch)));
+    Command.Builder idleEntry = Command.newBuilder().setUpdates(UpdateBatches.getDefaultInstance());
+    partition.applyCommand(idleEntry.clone().setElapsedMs(Duration.ofHours(25).toMillis()));
+    new RowCollector(partition, remotes).expireTombstones(1);
+    recordsSnapshots = true;
+    partition.applyCommand(idleEntry);
+}
+
+void runRandomSteps() {
     for (int step = 0; step < 1_000; step++, nowMs += random.nextInt(2)) {
         Partition partition = partitions.get(random.nextInt(2));
         ByteString id = ids.get(random.nextInt(ids.size()));
@@ -110,9 +146,6 @@ void main(String[] arguments) throws IOException {
             case 2 -> new RowCollector(partition, remotes).expirePositions(Duration.ofMillis(500), true);
             default -> sendUpdate(id, partition.number);
         }
-    }
-    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(Path.of(arguments[0])))) {
-        recording.writeTo(output);
     }
 }
 

@@ -12,7 +12,7 @@ import java.nio.charset.StandardCharsets;
 /** The versions of this program. */
 public final class Versions {
     /** Raise it in a release that changes a peer message incompatibly. 0.1.0 has protocol 1, and 0.2.0 to 0.4.0 have 3 to 5. */
-    private static final int PEER_PROTOCOL = 6;
+    private static final int PEER_PROTOCOL = 7;
 
     private Versions() {}
 

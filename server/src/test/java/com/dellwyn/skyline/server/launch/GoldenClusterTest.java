@@ -44,7 +44,7 @@ final class GoldenClusterTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {FIRST_RELEASE, "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+    @ValueSource(strings = {FIRST_RELEASE, "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
     void opensTheDirectoriesWholeAndContinuesOnThem(String release) throws IOException {
         JsonNode responses = extractArchive(release);
         boolean isFirstRelease = release.equals(FIRST_RELEASE);

@@ -41,7 +41,8 @@ class FormatMigrationTest {
         "0.2.0, EXPIRE_POSITIONS",
         "0.3.0, EXPIRE_POSITIONS",
         "0.4.0, EXPIRE_POSITIONS",
-        "0.5.0, EXPIRE_POSITIONS"
+        "0.5.0, EXPIRE_POSITIONS",
+        "0.6.0, EXPIRE_POSITIONS"
     })
     void replayFromAnySnapshotGivesTheStateThatTheEntriesGaveThen(String release, StepCase lastStep)
             throws IOException {
@@ -93,7 +94,7 @@ class FormatMigrationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
     void corruptEntryOrSnapshotIsRefusedOrLeavesAStateThatCanBeRestored(String release) throws IOException {
         List<Step> steps = readSteps(release);
         Set<Boolean> refusals = new HashSet<>();

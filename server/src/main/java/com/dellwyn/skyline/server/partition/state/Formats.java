@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses and checks log entries and rows. Every method throws IllegalArgumentException for malformed input. */
 public final class Formats {
     /** The version in which log entries and snapshots are written. All earlier ones are read. */
-    public static final int VERSION = 6;
+    public static final int VERSION = 7;
 
     private Formats() {}
 
