@@ -50,11 +50,12 @@ class BenchCommandTest {
         for (String field : new String[] {
             "updates_per_second", "ack_p99_ms", "freshness_p50_ms", "freshness_p99_ms", "freshness_max_ms",
             "move_p99_ms", "subscribe_p99_ms", "server_cores", "server_rss_mb", "egress_mb_per_second",
-            "shipped_per_update", "max_zone_candidates"
+            "shipped_per_update", "max_zone_candidates", "end_to_end_p99_ms", "end_to_end_max_ms"
         }) {
             assertThat(output.getNumber(field)).as(field).isPositive();
         }
         assertThat(output.getNumber("refetch_count")).isNotNegative();
+        assertThat(output.getNumber("late_percent")).isBetween(0.0, 100.0);
     }
 
     @Test

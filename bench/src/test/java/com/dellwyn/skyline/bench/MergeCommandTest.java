@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.dellwyn.skyline.bench.measure.Figure;
 import com.dellwyn.skyline.bench.measure.Latency;
 import com.dellwyn.skyline.bench.measure.LatencyRecorder;
+import com.dellwyn.skyline.bench.measure.Lateness;
 import com.dellwyn.skyline.bench.measure.RunResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +30,15 @@ class MergeCommandTest {
         assertThat(output.getNumber("freshness_p50_ms")).isCloseTo(10, within(0.1));
         assertThat(output.getNumber("freshness_p99_ms")).isCloseTo(900, within(1.0));
         assertThat(output.getNumber("freshness_max_ms")).isEqualTo(950);
+    }
+
+    @Test
+    void endToEndMaximumAndLateTimeCoverAllShards() throws IOException {
+        CommandOutput output = mergeFiles(
+                writeShard(0, 1, 10, Map.of(Figure.QUERY_COUNT, 1.0, Figure.END_TO_END_MAX_MS, 2_050.0)),
+                writeShard(1, 1, 10, Map.of(Figure.QUERY_COUNT, 3.0, Figure.END_TO_END_MAX_MS, 2_020.0)));
+        assertThat(output.getNumber("end_to_end_max_ms")).isEqualTo(2_050);
+        assertThat(output.getNumber("late_percent")).isCloseTo(0.25, within(1e-3));
     }
 
     @Test
@@ -61,7 +71,8 @@ class MergeCommandTest {
                         new RunResult.Parameters("independent", Set.of(), 1, seed, "grpc", 10, 2),
                         Set.of(shardIndex),
                         figures,
-                        Map.of(Latency.FRESHNESS, RunResult.encodeHistogram(freshness)))
+                        Map.of(Latency.FRESHNESS, RunResult.encodeHistogram(freshness)),
+                        new Lateness(Map.of(shardIndex, 50_000_000L), Map.of()))
                 .writeFile(file);
         return file.toString();
     }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.bench.driver;
 
 import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.bench.measure.EndToEndTracker;
 import com.dellwyn.skyline.bench.measure.Figure;
 import com.dellwyn.skyline.bench.measure.FreshnessTracker;
 import com.dellwyn.skyline.bench.measure.Latency;
@@ -128,10 +129,13 @@ public final class BenchRun implements AutoCloseable {
             waitUntilDrained(
                     () -> updates.hasSentUpdatesBefore(timeline.measured().getEndNanos())
                             && queries.hasCaughtUp(timeline)
-                            && newQueries.hasCaughtUp());
+                            && newQueries.hasCaughtUp()
+                            && timeline.measured().getEndToEnd().hasCaughtUp());
             figures.put(
                     Figure.DRAIN_SECONDS,
                     (System.nanoTime() - timeline.measured().getEndNanos()) / 1e9);
+            timeline.warmup().getEndToEnd().stop();
+            timeline.measured().getEndToEnd().stop();
             queries.stopMeasuring();
             newQueries.stopMeasuring();
         }
@@ -141,7 +145,7 @@ public final class BenchRun implements AutoCloseable {
         if (verifier != null) {
             verifier.getCounts().forEach((figure, count) -> figures.put(figure, count.doubleValue()));
         }
-        return createResult(timeline.measured());
+        return createResult(timeline);
     }
 
     @Override
@@ -183,10 +187,14 @@ public final class BenchRun implements AutoCloseable {
 
     private Measurement createWindow(long startNanos, Duration duration) {
         double sampleProbability = SAMPLED_UPDATES_PER_SECOND / workload.getUpdatesPerSecond();
+        long endNanos = startNanos + duration.toNanos();
+        int queryCount = workload.getQueryCount();
         return new Measurement(
                 startNanos,
-                startNanos + duration.toNanos(),
-                new FreshnessTracker(partitionCount, workload.getQueryCount(), sampleProbability, System::nanoTime));
+                endNanos,
+                new FreshnessTracker(partitionCount, queryCount, sampleProbability, System::nanoTime),
+                new EndToEndTracker(
+                        startNanos, endNanos, partitionCount, queryCount, sampleProbability, System::nanoTime));
     }
 
     private void waitUntilDrained(BooleanSupplier isDrained) throws InterruptedException {
@@ -201,7 +209,13 @@ public final class BenchRun implements AutoCloseable {
         }
     }
 
-    private RunResult createResult(Measurement window) {
+    private RunResult createResult(Timeline timeline) {
+        Measurement window = timeline.measured();
+        EndToEndTracker.Result endToEnd = window.getEndToEnd().finish();
+        figures.put(Figure.END_TO_END_MAX_MS, endToEnd.maxNanos() / 1e6);
+        figures.put(
+                Figure.WARMUP_END_TO_END_MAX_MS,
+                timeline.warmup().getEndToEnd().finish().maxNanos() / 1e6);
         events.addCountsTo(figures);
         figures.put(Figure.TRUCK_COUNT, (double) updates.getTruckCount());
         figures.put(Figure.QUERY_COUNT, (double) workload.getQueryCount());
@@ -223,6 +237,12 @@ public final class BenchRun implements AutoCloseable {
                 settings.protocol().toString(),
                 settings.duration().toMillis() / 1e3,
                 workload.shardCount());
-        return new RunResult(RunResult.FORMAT_VERSION, parameters, Set.of(workload.shardIndex()), figures, histograms);
+        return new RunResult(
+                RunResult.FORMAT_VERSION,
+                parameters,
+                Set.of(workload.shardIndex()),
+                figures,
+                histograms,
+                endToEnd.lateness());
     }
 }

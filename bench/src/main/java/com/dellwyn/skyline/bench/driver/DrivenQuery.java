@@ -44,6 +44,7 @@ final class DrivenQuery implements PackedListener {
 
     synchronized void startMeasuring(Timeline newTimeline) {
         timeline = newTimeline;
+        newTimeline.recordHeldCut(index, cut);
     }
 
     /** Registers a move before it is sent. */
@@ -130,6 +131,7 @@ final class DrivenQuery implements PackedListener {
         if (timeline != null) {
             long nowNanos = System.nanoTime();
             timeline.selectWindow(nowNanos).getFreshness().onCut(index, cut, newCut);
+            timeline.recordHeldCut(index, newCut);
             if (stale && timeline.measured().containsTime(nowNanos)) {
                 events.recordEvent(Figure.STALE_ANSWERS, () -> "query %d received a stale answer".formatted(index));
             }

@@ -57,14 +57,18 @@ final class ProgressSampler {
 
     private void logProgress(String label, Measurement window, Usage previous, Usage current) {
         queries.observeCuts(window.getFreshness());
+        Histogram endToEnd = window.getRecorder(Latency.END_TO_END).takeInterval();
         Histogram freshness = window.getRecorder(Latency.FRESHNESS).takeInterval();
         log.accept(String.format(
                 Locale.ROOT,
-                "%s %3.0f s: %.0f updates/s | freshness p50 %s p99 %s max %d ms | p99 ack %s move %s lag %s ms"
-                        + " | cores server %s driver %.1f",
+                "%s %3.0f s: %.0f updates/s | end-to-end p50 %s p99 %s max %d ms | freshness p50 %s p99 %s max %d ms"
+                        + " | p99 ack %s move %s lag %s ms | cores server %s driver %.1f",
                 label,
                 (current.nanos - window.getStartNanos()) / 1e9,
                 (current.acknowledgedCount - previous.acknowledgedCount) * 1e9 / (current.nanos - previous.nanos),
+                formatMillis(endToEnd, 50),
+                formatMillis(endToEnd, 99),
+                window.getEndToEnd().takeIntervalMaxNanos() / 1_000_000,
                 formatMillis(freshness, 50),
                 formatMillis(freshness, 99),
                 window.getFreshness().takeIntervalMaxNanos() / 1_000_000,

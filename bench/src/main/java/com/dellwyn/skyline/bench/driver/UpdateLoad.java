@@ -2,8 +2,10 @@ package com.dellwyn.skyline.bench.driver;
 
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.bench.measure.EndToEndTracker;
 import com.dellwyn.skyline.bench.measure.Figure;
 import com.dellwyn.skyline.bench.measure.Latency;
+import com.dellwyn.skyline.bench.measure.Measurement;
 import com.dellwyn.skyline.bench.measure.Timeline;
 import com.dellwyn.skyline.bench.transport.Transport;
 import com.dellwyn.skyline.bench.verify.FleetHistory;
@@ -51,12 +53,16 @@ final class UpdateLoad {
     void startStream(Scheduler scheduler, Timeline timeline) {
         scheduler.startStream("updates", generator::getNextUpdateSeconds, scheduledNanos -> {
             lastScheduledNanos = scheduledNanos;
-            timeline.selectWindow(scheduledNanos).onUpdateScheduled(scheduledNanos);
+            Measurement window = timeline.selectWindow(scheduledNanos);
+            EndToEndTracker.PendingUpdate pending = window.onUpdateScheduled(scheduledNanos);
             submitUpdate(generator.createNextUpdate(), result -> {
                 timeline.recordLatency(Latency.ACK, scheduledNanos);
                 if (!result.hasError()) {
                     timeline.selectWindow(System.nanoTime())
                             .onAcknowledgement(result.getPartition(), result.getSequence());
+                    if (pending != null) {
+                        window.getEndToEnd().onAcknowledgement(pending, result.getPartition(), result.getSequence());
+                    }
                 }
             });
         });
@@ -74,7 +80,7 @@ final class UpdateLoad {
                 return;
             }
             generator.createNextUpdate();
-            timeline.measured().onUpdateScheduled(scheduledNanos);
+            timeline.selectWindow(scheduledNanos).onUpdateScheduled(scheduledNanos);
             timeline.recordLatency(Latency.DRIVER_LAG, scheduledNanos);
             timeline.recordLatency(Latency.ACK, scheduledNanos);
         }

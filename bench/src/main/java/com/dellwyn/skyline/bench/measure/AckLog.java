@@ -23,15 +23,11 @@ final class AckLog {
         size = index + 1;
     }
 
-    int getSize() {
-        return size;
-    }
-
-    long getAckNanos(int index) {
+    private long getAckNanos(int index) {
         return entries[STRIDE * index + 2];
     }
 
-    boolean isIncluded(int index, long[] cut) {
+    private boolean isIncluded(int index, long[] cut) {
         long[] source = entries;
         return Cuts.includesSequence(cut, (int) source[STRIDE * index], source[STRIDE * index + 1]);
     }

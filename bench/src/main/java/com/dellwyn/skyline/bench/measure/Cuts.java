@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.measure;
 
+import java.util.Arrays;
 import java.util.List;
 
 /** Comparisons of cuts. The empty array is the cut that includes nothing. */
@@ -8,6 +9,13 @@ public final class Cuts {
 
     public static long[] toArray(List<Long> cut) {
         return cut.stream().mapToLong(Long::longValue).toArray();
+    }
+
+    /** Returns the cut that includes every sequence. */
+    static long[] createUnbounded(int partitionCount) {
+        long[] cut = new long[partitionCount];
+        Arrays.fill(cut, Long.MAX_VALUE);
+        return cut;
     }
 
     public static boolean includesSequence(long[] cut, int partition, long sequence) {

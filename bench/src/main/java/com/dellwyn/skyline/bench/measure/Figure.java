@@ -27,6 +27,8 @@ public enum Figure {
     SERVER_REFETCHES,
     ZONE_COUNT,
     MAX_ZONE_CANDIDATES,
+    END_TO_END_MAX_MS,
+    WARMUP_END_TO_END_MAX_MS,
     FRESHNESS_MAX_MS,
     FLEET_LOAD_SECONDS,
     INITIAL_SUBSCRIBE_SECONDS,
@@ -38,8 +40,13 @@ public enum Figure {
 
     double combine(double first, double second) {
         return switch (this) {
-            case FRESHNESS_MAX_MS, FLEET_LOAD_SECONDS, INITIAL_SUBSCRIBE_SECONDS, START_DELAY_SECONDS, DRAIN_SECONDS ->
-                Math.max(first, second);
+            case END_TO_END_MAX_MS,
+                    WARMUP_END_TO_END_MAX_MS,
+                    FRESHNESS_MAX_MS,
+                    FLEET_LOAD_SECONDS,
+                    INITIAL_SUBSCRIBE_SECONDS,
+                    START_DELAY_SECONDS,
+                    DRAIN_SECONDS -> Math.max(first, second);
             default -> first + second;
         };
     }

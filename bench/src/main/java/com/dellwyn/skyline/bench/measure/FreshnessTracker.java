@@ -11,15 +11,13 @@ import java.util.stream.Stream;
  * Measures freshness over (update, query) pairs: the time from the update's acknowledgement until the query holds a cut
  * that includes it, or 0 if it held one before.
  *
- * <p>The histogram pairs each update of a uniform random sample with every k-th query, at a rotating offset, so all
- * pairs have the same chance. The maximum is exact over all pairs: when a query's cut is replaced, its oldest pair is
+ * <p>The histogram covers a uniform random sample of the updates. The maximum is exact over all pairs: when a query's cut is replaced, its oldest pair is
  * the earliest acknowledgement that the replaced cut excludes, and only an acknowledgement that raises its partition's
  * highest sequence can be that one.
  *
  * <p>Thread-safe, except that the calls for one query must not overlap.
  */
 public final class FreshnessTracker {
-    private static final int MAX_QUERIES_PER_SAMPLE = 3_000;
     private static final long CHECKPOINT_INTERVAL_NANOS = 50_000_000;
     private static final int MAX_CHECKPOINT_COUNT = 40;
 
@@ -28,20 +26,13 @@ public final class FreshnessTracker {
     private record Checkpoint(long nanos, long[] cut) {}
 
     private final LongSupplier clock;
-    private final int stride;
     private final double sampleProbability;
     private final SplittableRandom random = new SplittableRandom(0);
-    private final AckLog samples = new AckLog();
+    private final PairSampler pairs;
     /** Per partition, the acknowledgements that raised its highest sequence. */
     private final AckLog[] advances;
 
     private final long[] highestSequences;
-    /** Per query, the index of the first sample whose pair is outstanding. */
-    private final int[] firstOutstandingIndexes;
-    /** Per query, the number of samples at its previous cut. */
-    private final int[] seenCounts;
-
-    private final LatencyRecorder recorder = new LatencyRecorder();
     private final LongAccumulator intervalMaxNanos = new LongAccumulator(Math::max, 0);
     private long maxNanos;
 
@@ -54,10 +45,7 @@ public final class FreshnessTracker {
         advances = new AckLog[partitionCount];
         Arrays.setAll(advances, _ -> new AckLog());
         highestSequences = new long[partitionCount];
-        stride = Math.ceilDiv(queryCount, MAX_QUERIES_PER_SAMPLE);
-        firstOutstandingIndexes = new int[queryCount];
-        Arrays.setAll(firstOutstandingIndexes, queryIndex -> queryIndex % stride);
-        seenCounts = new int[queryCount];
+        pairs = new PairSampler(partitionCount, queryCount);
     }
 
     public synchronized void onAcknowledgement(int partition, long sequence) {
@@ -73,7 +61,7 @@ public final class FreshnessTracker {
             advances[partition].append(partition, sequence, nowNanos);
         }
         if (random.nextDouble() < sampleProbability) {
-            samples.append(partition, sequence, nowNanos);
+            pairs.addSample(partition, sequence, nowNanos, nowNanos);
         }
     }
 
@@ -81,23 +69,7 @@ public final class FreshnessTracker {
     public void onCut(int queryIndex, long[] previousCut, long[] cut) {
         long nowNanos = clock.getAsLong();
         observeCut(previousCut, nowNanos);
-
-        int sampleCount = samples.getSize();
-        int firstOutstandingIndex = Integer.MAX_VALUE;
-        int index = firstOutstandingIndexes[queryIndex];
-        for (; index < sampleCount; index += stride) {
-            if (samples.isIncluded(index, previousCut)) {
-                if (index >= seenCounts[queryIndex]) {
-                    recorder.recordNanos(0);
-                }
-            } else if (samples.isIncluded(index, cut)) {
-                recorder.recordNanos(nowNanos - samples.getAckNanos(index));
-            } else {
-                firstOutstandingIndex = Math.min(firstOutstandingIndex, index);
-            }
-        }
-        firstOutstandingIndexes[queryIndex] = Math.min(firstOutstandingIndex, index);
-        seenCounts[queryIndex] = sampleCount;
+        pairs.onCut(queryIndex, previousCut, cut, nowNanos);
     }
 
     /** Includes the age of the oldest outstanding pair of a query that holds {@code cut} in the maximum. */
@@ -134,9 +106,9 @@ public final class FreshnessTracker {
 
     /** Records the outstanding pairs of a query that holds {@code cut} with their current age, a lower bound. */
     public void closeQuery(int queryIndex, long[] cut) {
-        long[] unboundedCut = new long[advances.length];
-        Arrays.fill(unboundedCut, Long.MAX_VALUE);
-        onCut(queryIndex, cut, unboundedCut);
+        long nowNanos = clock.getAsLong();
+        observeCut(cut, nowNanos);
+        pairs.closeQuery(queryIndex, cut, nowNanos);
     }
 
     /** Returns the lowest cut that includes every acknowledgement so far. */
@@ -145,7 +117,7 @@ public final class FreshnessTracker {
     }
 
     public LatencyRecorder getRecorder() {
-        return recorder;
+        return pairs.getRecorder();
     }
 
     /** Returns the maximum since the previous call. */

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.bench.measure;
 
 /** The histograms of a run. A name in lower case is the prefix of its fields in the report. */
 public enum Latency {
+    END_TO_END,
     ACK,
     FRESHNESS,
     MOVE,

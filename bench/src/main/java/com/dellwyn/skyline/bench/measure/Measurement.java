@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is recorded for one time window. An operation belongs to the window that holds its scheduled time, and a
@@ -13,16 +14,20 @@ public final class Measurement {
     private final long startNanos;
     private final long endNanos;
     private final FreshnessTracker freshness;
+    private final EndToEndTracker endToEnd;
     private final Map<Latency, LatencyRecorder> recorders = new EnumMap<>(Latency.class);
     private final LongAdder scheduledCount = new LongAdder();
     private final LongAdder acknowledgedCount = new LongAdder();
 
-    public Measurement(long startNanos, long endNanos, FreshnessTracker freshness) {
+    public Measurement(long startNanos, long endNanos, FreshnessTracker freshness, EndToEndTracker endToEnd) {
         this.startNanos = startNanos;
         this.endNanos = endNanos;
         this.freshness = freshness;
+        this.endToEnd = endToEnd;
+        recorders.put(Latency.FRESHNESS, freshness.getRecorder());
+        recorders.put(Latency.END_TO_END, endToEnd.getRecorder());
         for (Latency latency : Latency.values()) {
-            recorders.put(latency, latency == Latency.FRESHNESS ? freshness.getRecorder() : new LatencyRecorder());
+            recorders.computeIfAbsent(latency, _ -> new LatencyRecorder());
         }
     }
 
@@ -45,10 +50,13 @@ public final class Measurement {
         }
     }
 
-    public void onUpdateScheduled(long scheduledNanos) {
-        if (containsTime(scheduledNanos)) {
-            scheduledCount.increment();
+    /** Registers an update, and returns null if {@code scheduledNanos} is outside the window. */
+    public EndToEndTracker.@Nullable PendingUpdate onUpdateScheduled(long scheduledNanos) {
+        if (!containsTime(scheduledNanos)) {
+            return null;
         }
+        scheduledCount.increment();
+        return endToEnd.onScheduled(scheduledNanos);
     }
 
     public void onAcknowledgement(int partition, long sequence) {
@@ -68,6 +76,10 @@ public final class Measurement {
 
     public FreshnessTracker getFreshness() {
         return freshness;
+    }
+
+    public EndToEndTracker getEndToEnd() {
+        return endToEnd;
     }
 
     public LatencyRecorder getRecorder(Latency latency) {

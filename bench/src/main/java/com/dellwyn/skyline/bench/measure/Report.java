@@ -34,9 +34,11 @@ public final class Report {
         putRatio("offered_updates_per_second", Figure.UPDATES_SCHEDULED, parameters.durationSeconds());
         putRatio("updates_per_second", Figure.UPDATES_ACKNOWLEDGED, parameters.durationSeconds());
         fields.put("load_held", isLoadHeld());
+        putLatePercent();
         for (Latency latency : Latency.values()) {
             putLatency(latency);
         }
+        putDecimals(Figure.END_TO_END_MAX_MS, Figure.WARMUP_END_TO_END_MAX_MS);
         putDecimals(Figure.FRESHNESS_MAX_MS, Figure.SERVER_CORES);
         putRatio("server_rss_mb", Figure.SERVER_RSS_BYTES, 1e6);
         putRatio("egress_mb_per_second", Figure.EGRESS_BYTES, 1e6 * parameters.durationSeconds());
@@ -96,6 +98,14 @@ public final class Report {
                         >= MIN_ACKNOWLEDGED_SHARE * result.getFigure(Figure.UPDATES_SCHEDULED)
                 && result.decodeHistogram(Latency.ACK).getValueAtPercentile(99) <= MAX_ACK_P99_MICROS
                 && result.decodeHistogram(Latency.DRIVER_LAG).getValueAtPercentile(99) <= MAX_DRIVER_LAG_P99_MICROS;
+    }
+
+    /** Rounds up, so that 0 means that no query was late. */
+    private void putLatePercent() {
+        long queryCount = (long) result.getFigure(Figure.QUERY_COUNT);
+        double percent =
+                result.lateness().computePercent(queryCount, result.parameters().durationSeconds());
+        fields.put("late_percent", queryCount == 0 ? null : Math.min(100, Math.ceil(percent * 1e4) / 1e4));
     }
 
     private void putLatency(Latency latency) {

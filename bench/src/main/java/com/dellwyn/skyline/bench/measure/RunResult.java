@@ -23,8 +23,9 @@ public record RunResult(
         Parameters parameters,
         Set<Integer> shardIndexes,
         Map<Figure, Double> figures,
-        Map<Latency, byte[]> histograms) {
-    public static final int FORMAT_VERSION = 1;
+        Map<Latency, byte[]> histograms,
+        Lateness lateness) {
+    public static final int FORMAT_VERSION = 2;
 
     /** What all shards of a run have in common. */
     public record Parameters(
@@ -93,6 +94,12 @@ public record RunResult(
             sum.add(other.decodeHistogram(latency));
             mergedHistograms.put(latency, encodeHistogram(sum));
         }
-        return new RunResult(FORMAT_VERSION, parameters, mergedIndexes, mergedFigures, mergedHistograms);
+        return new RunResult(
+                FORMAT_VERSION,
+                parameters,
+                mergedIndexes,
+                mergedFigures,
+                mergedHistograms,
+                lateness.mergeWith(other.lateness));
     }
 }

@@ -14,6 +14,12 @@ public record Timeline(Measurement warmup, Measurement measured) {
         return nanos < measured.getStartNanos() ? warmup : measured;
     }
 
+    /** Passes a query's cut to both windows, because an update's pairs can end after its window. */
+    public void recordHeldCut(int queryIndex, long[] cut) {
+        warmup.getEndToEnd().onCut(queryIndex, cut);
+        measured.getEndToEnd().onCut(queryIndex, cut);
+    }
+
     public void recordLatency(Latency latency, long scheduledNanos) {
         selectWindow(scheduledNanos).recordLatency(latency, scheduledNanos);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.bench.measure.EndToEndTracker;
 import com.dellwyn.skyline.bench.measure.Figure;
 import com.dellwyn.skyline.bench.measure.FreshnessTracker;
 import com.dellwyn.skyline.bench.measure.Latency;
@@ -30,7 +31,11 @@ class DrivenQueryTest {
     @Test
     void skippedAndOutstandingMovesAreRecorded() {
         long nowNanos = System.nanoTime();
-        var window = new Measurement(nowNanos, Long.MAX_VALUE, new FreshnessTracker(2, 1, 1, System::nanoTime));
+        var window = new Measurement(
+                nowNanos,
+                Long.MAX_VALUE,
+                new FreshnessTracker(2, 1, 1, System::nanoTime),
+                new EndToEndTracker(nowNanos, nowNanos + 1, 2, 1, 1, System::nanoTime));
         query.startMeasuring(new Timeline(window, window));
         for (int i = 0; i < 3; i++) {
             query.onMove(Pickup.getDefaultInstance(), nowNanos);
