@@ -22,3 +22,8 @@ the other names, each with the values that confirm or contradict the usual meani
 ## Limit
 
 The table is English and finite. A column `Währung` is still ignored and listed. No rule short of the first option closes that.
+
+## Variants of a tracker's file
+
+Of 71 resaved forms of a file with these columns, 55 gave the same updates, 12 were refused with their cause, and 2 were changed on purpose. Two were read silently:
+a row of totals became the truck `Total`, and a Markdown fence became an update without fields. A row without a time whose id is such a label is now a bad row.

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.cli.transfer;
 
 import com.dellwyn.skyline.api.Update;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the cells of a CSV row under one header. Not thread-safe. */
@@ -13,6 +14,9 @@ final class CsvRowParser {
      * @param isTimeUnknown whether a row with a failure may belong to any update of its truck
      */
     record Result(Update.Builder values, @Nullable BadValueException failure, boolean isTimeUnknown) {}
+
+    private static final Pattern SUMMARY_LABEL =
+            Pattern.compile("(grand |sub-?)?totals?:?|(sum|average|avg|mean):?", Pattern.CASE_INSENSITIVE);
 
     private final CsvHeader header;
     private final RowParser rowParser;
@@ -39,7 +43,7 @@ final class CsvRowParser {
             }
         }
         try {
-            rowParser.finishRow();
+            checkIsNoSummary(rowParser.finishRow());
         } catch (BadValueException e) {
             failure = failure == null ? e : failure;
         }
@@ -49,6 +53,16 @@ final class CsvRowParser {
             values.clearEquipment();
         }
         return new Result(values, failure, hasExtraCell || !(values.hasObservedAtMs() || hasDistinctTime));
+    }
+
+    /** A spreadsheet's row of totals or averages has no time, unlike every row of an export. */
+    private static void checkIsNoSummary(Update.Builder row) throws BadValueException {
+        if (!row.hasObservedAtMs() && SUMMARY_LABEL.matcher(row.getTruckId()).matches()) {
+            throw new BadValueException(
+                    Column.TRUCK_ID.fieldName,
+                    row.getTruckId(),
+                    "the row may summarize the others: delete it, or give it a time if it is a truck");
+        }
     }
 
     private void readCell(@Nullable Column column, int index, String cell) throws BadValueException {

@@ -90,6 +90,18 @@ final class QualifierColumnTest {
                 .isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Total", "GRAND TOTAL", "Average:"})
+    void summaryRowCreatesNoTruck(String label) throws IOException {
+        ParsedFile file = parseText("truck_id,price\nA,2\nTotal 7,3\n" + label + ",5\n");
+
+        assertThat(file.getTruckIds()).containsExactly("A", "Total 7");
+        assertThat(file.errors()).singleElement().asString().contains("line 4", "summarize");
+        assertThat(parseText("truck_id,price,time\n" + label + ",5,1700000000\n")
+                        .getTruckIds())
+                .containsExactly(label);
+    }
+
     @Test
     void qualifiersOfOtherValuesAreIgnored() throws IOException {
         assertThat(
