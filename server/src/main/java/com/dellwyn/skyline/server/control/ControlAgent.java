@@ -365,6 +365,7 @@ public final class ControlAgent implements AutoCloseable {
                 .setWarmingUp(roles.isWarmingUp())
                 .setReplicasFull(areReplicasFull)
                 .setMemory(memory)
+                .setClock(roles.getClockReport())
                 .putAllMetrics(roles.getMetrics());
         lateCutShare.ifPresent(share -> report.setLateCutShare((float) share));
         ReportResponse response = client.sendReport((offersView ? report.clone().setState(state) : report).build());

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.control;
 
+import com.dellwyn.skyline.server.proto.ClockReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ReplicaMemory;
 import com.dellwyn.skyline.server.proto.ZoneKey;
@@ -41,6 +42,8 @@ public interface LocalRoles {
     boolean isWarmingUp();
 
     ReplicaMemory getReplicaMemory();
+
+    ClockReport getClockReport();
 
     /**
      * Returns the share of the gateway's zones whose cuts were recently older than 1 s, or empty if it has none. Must be

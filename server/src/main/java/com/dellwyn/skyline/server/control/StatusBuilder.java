@@ -56,6 +56,10 @@ final class StatusBuilder {
                 .forEachOrdered(report -> status.addProblems(
                         "Some queries wait or are refused, because node %d has no memory for their zones. Raise its heap_mb or add nodes."
                                 .formatted(report.getMember().getNodeId())));
+        observation.getLiveReports().stream()
+                .map(report -> report.getClock().getProblem())
+                .filter(problem -> !problem.isEmpty())
+                .forEachOrdered(status::addProblems);
         List<Integer> blockedPartitions = ReplicaCapacity.findBlockedPartitions(state, observation);
         if (!blockedPartitions.isEmpty()) {
             status.addProblems(

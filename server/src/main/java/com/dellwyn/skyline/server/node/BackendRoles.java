@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
 import com.dellwyn.skyline.server.coordinator.ZoneServices;
 import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.partition.PartitionRole;
+import com.dellwyn.skyline.server.proto.ClockReport;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ReplicaMemory;
@@ -188,6 +189,11 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
     @Override
     public ReplicaMemory getReplicaMemory() {
         return partitionRole.getReplicaMemory();
+    }
+
+    @Override
+    public ClockReport getClockReport() {
+        return partitionRole.getClockReport();
     }
 
     @Override

@@ -18,6 +18,7 @@ import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.routing.TruckReader;
 import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
+import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -73,7 +74,7 @@ public final class FleetClient implements Fleet, AutoCloseable {
 
     @Override
     public Map<Integer, Status> findInvalidUpdates(UpdateRequest request) {
-        return router.findInvalidUpdates(request);
+        return UpdateValidator.findInvalidUpdates(request);
     }
 
     @Override

@@ -3,12 +3,15 @@ package com.dellwyn.skyline.server.partition;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.model.Sequences;
+import com.dellwyn.skyline.server.partition.clock.ClockComparison;
+import com.dellwyn.skyline.server.partition.clock.ClockState;
+import com.dellwyn.skyline.server.partition.clock.PartitionClock;
+import com.dellwyn.skyline.server.partition.clock.PeerClocks;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.handoff.ClaimReader;
 import com.dellwyn.skyline.server.partition.handoff.LeaderTasks;
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
 import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
-import com.dellwyn.skyline.server.partition.routing.ClusterClock;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.Effects;
 import com.dellwyn.skyline.server.partition.state.Formats;
@@ -53,7 +56,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             RemoteLeaders remotes,
             FeedMaintenance feeds,
             Supplier<ClusterView> views,
-            ClusterClock clock,
+            PeerClocks clocks,
             Duration positionTtl,
             Semaphore repairPermits,
             MeterRegistry registry,
@@ -76,6 +79,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     /** A replica completes its futures sooner, unless it is closed. */
     private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(10);
 
+    private static final Duration SAMPLE_POLL_INTERVAL = Duration.ofMillis(10);
     private static final long IDLE_DURATION_MS = 1_000;
 
     private final NodeRuntime runtime;
@@ -88,6 +92,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private final Counter adoptedCounter;
     private final CompletableFuture<Replica<Effects>> replica = new CompletableFuture<>();
     private final AgeMeter ageMeter;
+    private final PartitionClock clock;
     private volatile PartitionState state;
     private volatile Phase phase = Phase.FOLLOWING;
     private boolean hasServed;
@@ -102,6 +107,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         runtime = environment.runtime();
         lastUpdateMs = runtime.getMonotonicMs();
         ageMeter = new AgeMeter(runtime::getMonotonicMs);
+        clock = new PartitionClock(partition, environment.clocks(), this::getReplica);
 
         this.partition = partition;
         this.feed = feed;
@@ -170,6 +176,19 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         ageMeter.recordSample(getReplica().getLeaderNodeId().isPresent());
     }
 
+    /** Compares the clocks of the voters, and transfers the leadership if they outvote this one. Call it from one thread. */
+    ClockComparison checkClock() {
+        ClockComparison comparison = clock.compareClocks();
+        if (leaderTerm != NOT_LEADER) {
+            clock.transferIfOutvoted(comparison);
+        }
+        return comparison;
+    }
+
+    String describeClocks() {
+        return clock.compareClocks().describeClocks();
+    }
+
     /** Stamps and proposes a command that {@link Formats#checkCommand} accepts. */
     CompletableFuture<Effects> proposeCommand(Command.Builder command) {
         if (leaderTerm == NOT_LEADER || (command.hasUpdates() && !isServing())) {
@@ -178,19 +197,15 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         if (appliedSequence == 0) {
             command.setSequenceBase(Sequences.drawBase(runtime.getRandom()));
         }
+        Status clockStatus = clock.stampCommand(command);
+        if (!clockStatus.isOk()) {
+            return CompletableFuture.failedFuture(clockStatus.asRuntimeException());
+        }
         if (command.hasUpdates()) {
-            if (!environment
-                    .clock()
-                    .isReady(() -> getReplica().getMemberNodeIds().size() > 1)) {
-                return CompletableFuture.failedFuture(Status.FAILED_PRECONDITION
-                        .withDescription("this node has not yet compared its clock with the others")
-                        .asRuntimeException());
-            }
             command.setPositionTtlMs(environment.positionTtl().toMillis());
         }
         return getReplica()
                 .propose(command.setFormatVersion(Formats.VERSION)
-                        .setTimeMs(environment.clock().getTimeMs())
                         .setElapsedMs(ageMeter.takeUnrecordedMs())
                         .build()
                         .toByteArray());
@@ -255,6 +270,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         Effects effects = state.apply(sequence, command);
         feed.addEntry(new ChangeFeed.Entry(previousSequence, sequence, effects.getUpdatedRows()));
         publishProgress();
+        clock.onEntryApplied(command);
         if (isServing()) {
             int[] slots = effects.copySlots();
             if (!effects.getUpdatedRows().isEmpty()) {
@@ -307,6 +323,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     @Override
     public void onLeadershipAcquired(long term) {
         ageMeter.onLeadershipAcquired();
+        clock.onLeadershipAcquired();
         leaderTerm = term;
         phase = Phase.RESTARTING;
         leaderTasks = new LeaderTasks(
@@ -318,13 +335,29 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                 () -> runtime.getMonotonicMs() - lastUpdateMs > IDLE_DURATION_MS,
                 ageMeter::getUnrecordedMs,
                 runtime);
+        restartLog(term);
+    }
+
+    /** Skips the sequences that the log may have used, by a time for which one wrong clock cannot be responsible. */
+    private void restartLog(long term) {
+        if (leaderTerm != term || leaderTasks == null) {
+            return;
+        }
+        ClockComparison comparison = clock.compareClocks();
+        if (comparison.getState() == ClockState.SAMPLING) {
+            leaderTasks.startPreparation(() -> {
+                Tasks.sleepFor(runtime, SAMPLE_POLL_INTERVAL);
+                getReplica().getExecutor().execute(() -> restartLog(term));
+            });
+            return;
+        }
         Optional<Restart> restart = getRestarts()
                 .planRestart(
                         state.getSequence(),
                         Incarnations.getIncarnation(term),
                         hasServed,
                         Sequences.deriveBase(environment.views().get().getClusterId(), partition),
-                        environment.clock().getTimeMs());
+                        comparison.getTimeMs());
         if (restart.isPresent()) {
             leaderTasks.startPreparation(() -> {
                 commitCommand(Command.newBuilder().setRestart(restart.get()));

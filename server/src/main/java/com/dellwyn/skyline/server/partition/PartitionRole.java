@@ -3,14 +3,16 @@ package com.dellwyn.skyline.server.partition;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.clock.ClockMonitor;
+import com.dellwyn.skyline.server.partition.clock.PeerClocks;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.feed.FeedFiles;
 import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
-import com.dellwyn.skyline.server.partition.routing.ClusterClock;
 import com.dellwyn.skyline.server.partition.routing.Peers;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
+import com.dellwyn.skyline.server.proto.ClockReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ReplicaMemory;
 import com.dellwyn.skyline.server.replication.Replica;
@@ -46,6 +48,7 @@ public final class PartitionRole implements AutoCloseable {
     private final ScheduledExecutorService proposalExecutor;
     private final FeedMaintenance feeds;
     private final PartitionService service;
+    private final ClockMonitor clockMonitor;
     private volatile long reservedByteCount;
 
     public PartitionRole(
@@ -65,24 +68,26 @@ public final class PartitionRole implements AutoCloseable {
         RemoteLeaders remotes = new RemoteLeaders(nodeId, peers, views);
         feeds = new FeedMaintenance(nodeId, partitions.values(), peers, views);
         proposalExecutor = runtime.createScheduler("proposal-batcher");
-        ClusterClock clock = new ClusterClock(peers, views, proposalExecutor);
+        clockMonitor = new ClockMonitor(registry);
         environment = new HostedPartition.Environment(
                 observer,
                 remotes,
                 feeds,
                 views,
-                clock,
+                new PeerClocks(nodeId, peers::readWallTime, runtime),
                 positionTtl,
                 OwnershipRepair.createPermits(runtime.getMaxHeapBytes()),
                 registry,
                 runtime);
         ExportCaptures exports = new ExportCaptures(runtime, dataDirectory, host.getDisk(), runtime.getMaxHeapBytes());
-        service = new PartitionService(
-                partitions, exports, remotes, clock, proposalExecutor, host.getExecutor(), runtime);
+        service = new PartitionService(partitions, exports, remotes, proposalExecutor, host.getExecutor(), runtime);
         TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeExpiredExports);
         TaskGuard.repeatTask(proposalExecutor, AgeMeter.SAMPLE_INTERVAL, () -> {
             partitions.values().forEach(HostedPartition::sampleAge);
             reservedByteCount = computeReservedBytes();
+            clockMonitor.recordComparisons(partitions.values().stream()
+                    .map(HostedPartition::checkClock)
+                    .toList());
         });
     }
 
@@ -144,6 +149,10 @@ public final class PartitionRole implements AutoCloseable {
                         .mapToLong(HostedPartition::getCandidateByteCount)
                         .sum())
                 .build();
+    }
+
+    public ClockReport getClockReport() {
+        return clockMonitor.getReport();
     }
 
     /** Returns a recent estimate of the heap that the rows of the local replicas need, and that zones therefore cannot use. */

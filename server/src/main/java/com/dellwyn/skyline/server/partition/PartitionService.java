@@ -3,7 +3,6 @@ package com.dellwyn.skyline.server.partition;
 import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
-import com.dellwyn.skyline.server.partition.routing.ClusterClock;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
@@ -69,13 +68,11 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     private final ProposalBatcher batcher;
     private final ExportCaptures exports;
     private final RemoteLeaders remotes;
-    private final ClusterClock clock;
 
     PartitionService(
             Map<Integer, HostedPartition> partitions,
             ExportCaptures exports,
             RemoteLeaders remotes,
-            ClusterClock clock,
             ScheduledExecutorService executor,
             Executor groupExecutor,
             NodeRuntime runtime) {
@@ -85,7 +82,6 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
         this.batcher = new ProposalBatcher(executor, runtime);
         this.exports = exports;
         this.remotes = remotes;
-        this.clock = clock;
     }
 
     @Override
@@ -113,7 +109,9 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
 
     @Override
     public void getWallTime(WallTimeRequest request, StreamObserver<WallTime> observer) {
-        observer.onNext(clock.createReport());
+        observer.onNext(WallTime.newBuilder()
+                .setTimeMs(runtime.getWallTime().toEpochMilli())
+                .build());
         observer.onCompleted();
     }
 

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.server.partition.routing.Pacer;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.partition.state.ClockRules;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Command;
@@ -121,16 +122,17 @@ final class ProposalBatcher {
     private static void proposeEntry(List<Submission> submissions) {
         UpdateBatches.Builder batches = UpdateBatches.newBuilder();
         submissions.forEach(submission -> batches.addBatches(submission.batch()));
+        HostedPartition target = submissions.getFirst().target();
+        Command.Builder command = Command.newBuilder().setUpdates(batches);
         Tasks.observeFuture(
-                submissions
-                        .getFirst()
-                        .target()
-                        .proposeCommand(Command.newBuilder().setUpdates(batches)),
+                target.proposeCommand(command),
                 effects -> {
+                    String clockProblem = ClockRules.isUnconfirmed(command) ? target.describeClocks() : "";
                     Iterator<BatchResult> results = effects.getBatchResults().iterator();
                     submissions.forEach(submission -> submission
                             .callback()
-                            .accept(ReplyStream.createSuccess(submission.batch(), results.next())));
+                            .accept(ReplyStream.createSuccess(
+                                    submission.batch(), results.next(), command.getTimeMs(), clockProblem)));
                 },
                 status -> submissions.forEach(submission ->
                         submission.callback().accept(ReplyStream.createFailure(submission.batch(), status))));

@@ -66,8 +66,12 @@ final class ReplyStream {
         return createReply(batch).setScreening(screening).build();
     }
 
-    static BatchReply createSuccess(UpdateBatch batch, BatchResult result) {
-        return createReply(batch).setResult(result).build();
+    static BatchReply createSuccess(UpdateBatch batch, BatchResult result, long clockTimeMs, String clockProblem) {
+        return createReply(batch)
+                .setResult(result)
+                .setClockTimeMs(clockTimeMs)
+                .setClockProblem(clockProblem)
+                .build();
     }
 
     static BatchReply createFailure(UpdateBatch batch, Status status) {

@@ -84,7 +84,7 @@ class FakeFleet implements Fleet {
 
     @Override
     public Map<Integer, Status> findInvalidUpdates(UpdateRequest request) {
-        return UpdateValidator.findInvalidUpdates(request, System.currentTimeMillis());
+        return UpdateValidator.findInvalidUpdates(request);
     }
 
     @Override

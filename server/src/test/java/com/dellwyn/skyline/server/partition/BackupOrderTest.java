@@ -156,7 +156,7 @@ class BackupOrderTest {
     }
 
     private static void importRow(SimulatedPartition partition, Update exported) {
-        applyUpdate(partition, UpdateValidator.validateUpdate(exported, partition.nowMs));
+        applyUpdate(partition, UpdateValidator.validateUpdate(exported));
     }
 
     private static void applyUpdate(SimulatedPartition partition, FieldUpdate update) {

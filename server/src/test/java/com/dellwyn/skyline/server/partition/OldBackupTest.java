@@ -501,7 +501,7 @@ class OldBackupTest {
         backup.forEach(line -> lines.addOperations(Operation.newBuilder()
                 .setTruckId(line.getTruckIdBytes())
                 .setGrant(Grant.newBuilder().setEpoch(1))
-                .addUpdates(UpdateValidator.validateUpdate(line, 0))));
+                .addUpdates(UpdateValidator.validateUpdate(line))));
         partition = new SimulatedPartition(0);
         partition.executeBatch(lines);
     }
@@ -532,13 +532,13 @@ class OldBackupTest {
     }
 
     private Outcome importRow(Update exported) {
-        return applyUpdate(exported.getTruckId(), UpdateValidator.validateUpdate(exported, 0));
+        return applyUpdate(exported.getTruckId(), UpdateValidator.validateUpdate(exported));
     }
 
     private void assertRemovalHoldsAfter(Duration delay) {
         applyUpdate(TestUpdates.createStoredTruck(-90));
         FieldUpdate backup = UpdateValidator.validateUpdate(
-                RowMessages.toUpdate(partition.state.getTrucks().getRow(0)), 0);
+                RowMessages.toUpdate(partition.state.getTrucks().getRow(0)));
         applyUpdate(FieldUpdate.newBuilder().setRemove(true).build());
         partition.advanceAge(delay);
         new RowCollector(partition, new SimulatedFleet(1)).expireTombstones(1);

@@ -143,7 +143,7 @@ class RestoredCopyTest {
         }
 
         private void importRow(Update backup) {
-            executeUpdate(restored, UpdateValidator.validateUpdate(backup, realTimeMs), realTimeMs);
+            executeUpdate(restored, UpdateValidator.validateUpdate(backup), realTimeMs);
             restored.restartFromSnapshot();
         }
     }

@@ -218,7 +218,7 @@ class UpdateOrderTest {
     }
 
     private static FieldUpdate validateUpdate(Update update) {
-        return UpdateValidator.validateUpdate(update, NOW_MS);
+        return UpdateValidator.validateUpdate(update);
     }
 
     /** Their times tie often, and some have none. */

@@ -61,7 +61,7 @@ class WrongClockTest {
     void backupWithWrongTimesRestoresWholeAndUndoesNoLaterUpdate() {
         applyUpdate(partition, NOW_MS + DAY_MS, REMOVAL);
         applyUpdate(partition, NOW_MS + DAY_MS, TRUCK);
-        FieldUpdate backup = UpdateValidator.validateUpdate(exportRow(partition), NOW_MS);
+        FieldUpdate backup = UpdateValidator.validateUpdate(exportRow(partition));
         SimulatedPartition restored = new SimulatedPartition(0);
         SimulatedPartition live = new SimulatedPartition(0);
 
@@ -89,7 +89,7 @@ class WrongClockTest {
     @Test
     void backupWithWrongTimesUndoesNoUpdateAfterTheClockHasReachedThem() {
         applyUpdate(partition, NOW_MS + DAY_MS, TRUCK);
-        FieldUpdate backup = UpdateValidator.validateUpdate(exportRow(partition), NOW_MS);
+        FieldUpdate backup = UpdateValidator.validateUpdate(exportRow(partition));
         applyUpdate(partition, NOW_MS, createPrice(7_000, NOW_MS + 100));
 
         applyUpdate(partition, NOW_MS + DAY_MS, backup);
@@ -293,7 +293,7 @@ class WrongClockTest {
     }
 
     private static Outcome importRow(SimulatedPartition target, long clockMs, Update exported) {
-        return applyUpdate(target, clockMs, UpdateValidator.validateUpdate(exported, clockMs));
+        return applyUpdate(target, clockMs, UpdateValidator.validateUpdate(exported));
     }
 
     private static Outcome applyUpdate(SimulatedPartition target, long clockMs, FieldUpdate update) {

@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.GetTruckResponse;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong wall clocks and the expiry of positions. */
 final class ClusterTimeTest {
@@ -82,9 +80,11 @@ final class ClusterTimeTest {
             cluster.getNode(2).process.shiftWallClock(Duration.ofSeconds(offsetSeconds));
             simulation.runFor(Duration.ofSeconds(12));
 
-            assertAssignsTimeOfClock(simulation, cluster, 1, 0);
+            assertAssignsNoTime(simulation, cluster, 1, 0);
             simulation.runFor(Duration.ofSeconds(5));
-            assertAssignsTimeOfClock(simulation, cluster, 2, offsetSeconds * -1_000L);
+            assertAssignsNoTime(simulation, cluster, 2, offsetSeconds * -1_000L);
+            cluster.getNode(2).process.shiftWallClock(Duration.ofSeconds(-offsetSeconds));
+            assertAssignsTimeOfClock(simulation, cluster, 2, 0);
         });
     }
 
@@ -97,12 +97,7 @@ final class ClusterTimeTest {
             simulation.runFor(Duration.ofSeconds(6));
             cluster.machines.forEach(machine -> machine.getProcess().shiftWallClock(Duration.ofMinutes(10)));
             long nowMs = gateway.process.getWallTime().toEpochMilli();
-            UpdateRequest request = UpdateRequest.newBuilder()
-                    .addUpdates(createTruck("A").setObservedAtMs(nowMs))
-                    .build();
 
-            assertThatThrownBy(() -> awaitResult(simulation, gateway.getFleet().applyUpdates(request)))
-                    .hasMessageContaining("UNAVAILABLE");
             applyUpdate(simulation, gateway, createTruck("B").setAvailable(false));
             applyUpdate(simulation, gateway, createTruck("A").setObservedAtMs(nowMs));
 
@@ -158,8 +153,11 @@ final class ClusterTimeTest {
                 cluster.machines.forEach(machine -> machine.getProcess().shiftWallClock(Duration.ofMinutes(15)));
                 simulation.runFor(Duration.ofSeconds(12));
 
-                assertAssignsTimeOfClock(simulation, cluster, gatewayId, gatewayId == 3 ? offsetSeconds * -1_000L : 0);
+                assertAssignsNoTime(simulation, cluster, gatewayId, gatewayId == 3 ? offsetSeconds * -1_000L : 0);
             }
+            cluster.getNode(2).process.setPaused(false);
+            simulation.runFor(Duration.ofSeconds(20));
+            assertAssignsTimeOfClock(simulation, cluster, gatewayId, gatewayId == 3 ? offsetSeconds * -1_000L : 0);
         });
     }
 
@@ -175,13 +173,7 @@ final class ClusterTimeTest {
             cluster.getNode(1).process.shiftWallClock(Duration.ofHours(1));
             simulation.runFor(Duration.ofSeconds(12));
 
-            assertAssignsTimeOfClock(simulation, cluster, 1, -3_600_000);
-            long wrongMs = cluster.getNode(1).process.getWallTime().toEpochMilli();
-            assertThat(awaitOutcome(
-                            simulation,
-                            cluster.getNode(1),
-                            createRequest(createTruck("A").setObservedAtMs(wrongMs))))
-                    .isEqualTo("INVALID_ARGUMENT");
+            assertAssignsNoTime(simulation, cluster, 1, -3_600_000);
         });
     }
 
@@ -270,30 +262,24 @@ final class ClusterTimeTest {
 
             assertThat(awaitOutcome(
                             simulation, gateway, createRequest(createTruck("T").setObservedAtMs(wrongMs))))
-                    .isEqualTo("UNAVAILABLE");
+                    .isIn("UNAVAILABLE", "INVALID_ARGUMENT");
         });
     }
 
     /** Both nodes read the same clocks and samples if instead node 1 steps forward wrongly, and nothing is suspended. */
     @Test
-    @ExpectedToFail(
-            value = "a clock that stood still in a suspension agrees with the sample of a node that is down",
-            withExceptions = AssertionError.class)
     void clockThatStandsStillInASuspensionWhileANodeIsDownHasNoEffect() {
-        CompletableFuture<String> outcome = new CompletableFuture<>();
         SeedRunner.runSeed(1, simulation -> {
             SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
             simulation.runFor(Duration.ofSeconds(6));
             cluster.machines.getLast().stop(false);
-            ClusterNode gateway = cluster.getNode(1);
-            gateway.process.shiftWallClock(Duration.ofMinutes(10));
+            cluster.getNode(1).process.shiftWallClock(Duration.ofMinutes(10));
             simulation.runFor(Duration.ofSeconds(10));
-            long nowMs = gateway.process.getWallTime().toEpochMilli();
-            outcome.complete(awaitOutcome(
-                    simulation, gateway, createRequest(createTruck("T").setObservedAtMs(nowMs))));
-        });
 
-        assertThat(outcome).isCompletedWithValue(APPLIED);
+            assertAssignsNoTime(simulation, cluster, 1, 0);
+            cluster.getNode(2).process.shiftWallClock(Duration.ofMinutes(10));
+            assertAssignsTimeOfClock(simulation, cluster, 1, 0);
+        });
     }
 
     /** After an hour a partition may have forgotten that it executed the batch. */
@@ -430,6 +416,23 @@ final class ClusterTimeTest {
                         simulation, node, createRequest(createEasternTruck().setObservedAtMs(nowMs - 5_000))))
                 .isEmpty();
         applyUpdate(simulation, node, createEasternTruck().setObservedAtMs(nowMs));
+    }
+
+    /**
+     * For two clocks that disagree. A current time is never invalid, but only the other clock may show that it is not in the
+     * future. The correct time is that of the clock of {@code nodeId} plus {@code correctionMs}.
+     */
+    private static void assertAssignsNoTime(
+            Simulation simulation, SimulatedCluster cluster, int nodeId, long correctionMs) {
+        ClusterNode node = cluster.getNode(nodeId);
+        long nowMs = node.process.getWallTime().toEpochMilli() + correctionMs;
+
+        assertThat(awaitOutcome(simulation, node, createRequest(createEasternTruck())))
+                .isEqualTo("UNAVAILABLE");
+        assertThat(awaitOutcome(simulation, node, createRequest(createTruck("F").setObservedAtMs(nowMs + 400_000))))
+                .isEqualTo("UNAVAILABLE");
+        assertThat(awaitOutcome(simulation, node, createRequest(createTruck("C").setObservedAtMs(nowMs))))
+                .isIn(APPLIED, "UNAVAILABLE");
     }
 
     private static Update.Builder createEasternTruck() {

@@ -75,6 +75,7 @@ final class LeaderBalancer {
         Set<Integer> assignableIds = state.getMembersList().stream()
                 .filter(member -> Observation.isAssignable(member, Roles.PARTITION) && !member.getSlow())
                 .map(Member::getNodeId)
+                .filter(nodeId -> !hasOutvotedClock(nodeId))
                 .collect(Collectors.toSet());
         state.getPartitionsList().forEach(group -> findLeaderId(group).ifPresent(id -> adjustLeaderCount(id, 1)));
         List<LeaderTransfer> transfers = new ArrayList<>();
@@ -90,6 +91,14 @@ final class LeaderBalancer {
         }
         involvedNodeIds.forEach(pacer::recordMove);
         return transfers;
+    }
+
+    /** Such a node would return a leadership at once. */
+    private boolean hasOutvotedClock(int nodeId) {
+        return observation
+                .findReport(nodeId)
+                .filter(report -> report.getClock().getOutvoted())
+                .isPresent();
     }
 
     private boolean checkLeadershipsStable(ClusterState state) {

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition.routing;
 
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc.PartitionsBlockingStub;
+import com.dellwyn.skyline.server.proto.partition.WallTimeRequest;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.Liveness;
 import com.dellwyn.skyline.server.transport.PeerChannels;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stubs for the partition service of each node, and the round trips to them. */
@@ -47,6 +49,15 @@ public final class Peers {
 
     PartitionsGrpc.PartitionsStub createUpdateStub(int nodeId) {
         return PartitionsGrpc.newStub(channels.getChannel(nodeId, Lane.UPDATES));
+    }
+
+    /** Passes the wall clock of {@code nodeId} to {@code callback}, unless the call fails. */
+    public void readWallTime(int nodeId, Duration timeout, LongConsumer callback) {
+        startCall(
+                nodeId,
+                timeout,
+                stub -> stub.getWallTime(WallTimeRequest.getDefaultInstance()),
+                response -> response.ifPresent(time -> callback.accept(time.getTimeMs())));
     }
 
     /** Starts a unary call. {@code callback} runs on a network thread, with an empty response after any failure. */

@@ -5,8 +5,10 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.model.Statuses;
+import com.dellwyn.skyline.server.partition.state.ClockRules;
 import com.dellwyn.skyline.server.partition.state.Field;
 import com.dellwyn.skyline.server.proto.partition.Absence;
+import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
@@ -61,7 +63,7 @@ final class PendingRequest {
     private int unfinishedCount;
 
     /** Validates {@code request}, and groups its valid updates by truck. */
-    PendingRequest(UpdateRequest request, long nowMs, NodeRuntime runtime) {
+    PendingRequest(UpdateRequest request, NodeRuntime runtime) {
         this.runtime = runtime;
         startNanos = runtime.getMonotonicNs();
         startWallTimeMs = runtime.getWallTime().toEpochMilli();
@@ -74,7 +76,7 @@ final class PendingRequest {
             truckIds[index] = update.getTruckId();
             try {
                 ByteString id = UpdateValidator.validateId(update.getTruckId());
-                FieldUpdate stored = UpdateValidator.validateUpdate(request, index, nowMs);
+                FieldUpdate stored = UpdateValidator.validateUpdate(request, index);
                 PendingTruck truck = trucksById.get(update.getTruckId());
                 if (truck == null) {
                     truck = new PendingTruck(this, id);
@@ -101,8 +103,11 @@ final class PendingRequest {
                 "the update was not acknowledged within " + timeout.toMillis() + " ms, and its outcome is unknown"));
     }
 
-    void setOutcome(int index, int partition, BatchResult batch, int outcomeIndex) {
+    void setOutcome(int index, FieldUpdate update, BatchReply reply, int outcomeIndex) {
+        BatchResult batch = reply.getResult();
         switch (batch.getOutcomes(outcomeIndex)) {
+            case TIME_AHEAD -> setError(index, describeTimeAhead(update, reply));
+            case CLOCK_UNCONFIRMED -> setError(index, describeUnconfirmedClock(reply));
             case NO_MEMORY -> setError(index, NO_MEMORY);
             case FORGOTTEN -> setError(index, FORGOTTEN);
             case BACKUP_TOO_OLD -> setError(index, BACKUP_TOO_OLD);
@@ -113,8 +118,23 @@ final class PendingRequest {
                         UpdateResult.newBuilder()
                                 .setError(Statuses.toError(SEND_TIME_REFUSED))
                                 .setClusterTimeMs(batch.getAcceptedSendTimeMs()));
-            default -> setResult(index, createAcknowledgement(partition, batch, outcomeIndex));
+            default -> setResult(index, createAcknowledgement(reply.getPartition(), batch, outcomeIndex));
         }
+    }
+
+    private static Status describeTimeAhead(FieldUpdate update, BatchReply reply) {
+        return Statuses.createInvalidArgument(
+                        "observed_at_ms is %d, but must be in [0, %d], at most 5 minutes ahead of the server"
+                                .formatted(update.getTimeMs(), reply.getClockTimeMs() + ClockRules.MAX_CLOCK_LEAD_MS))
+                .getStatus();
+    }
+
+    private static Status describeUnconfirmedClock(BatchReply reply) {
+        // The reply to a resent batch can come from a later entry, whose clock is confirmed.
+        String cause = reply.getClockProblem().isEmpty() ? "" : ": " + reply.getClockProblem();
+        return Status.UNAVAILABLE.withDescription(
+                "partition %d cannot assign or check the observed_at_ms of this update or an earlier one of its truck, because no majority of its clocks agrees%s"
+                        .formatted(reply.getPartition(), cause));
     }
 
     private static UpdateResult.Builder createAcknowledgement(int partition, BatchResult batch, int outcomeIndex) {

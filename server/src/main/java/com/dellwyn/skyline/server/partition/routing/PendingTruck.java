@@ -2,7 +2,7 @@ package com.dellwyn.skyline.server.partition.routing;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
-import com.dellwyn.skyline.server.proto.partition.BatchResult;
+import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
@@ -77,9 +77,10 @@ final class PendingTruck {
     }
 
     /** Gives the next update the outcome at {@code outcomeIndex}, unless the request has timed out. */
-    void finishNext(int partition, BatchResult result, int outcomeIndex) {
+    void finishNext(BatchReply reply, int outcomeIndex) {
         if (!isFinished()) {
-            request.setOutcome(requestIndices.getInt(finishedCount++), partition, result, outcomeIndex);
+            FieldUpdate update = getNextUpdate();
+            request.setOutcome(requestIndices.getInt(finishedCount++), update, reply, outcomeIndex);
         }
     }
 

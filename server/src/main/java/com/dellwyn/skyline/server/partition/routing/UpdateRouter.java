@@ -4,7 +4,6 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Statuses;
-import com.dellwyn.skyline.server.partition.state.FutureTimes;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
@@ -52,8 +51,6 @@ public final class UpdateRouter implements AutoCloseable {
     private static final long REDIRECT_DELAY_NANOS = Duration.ofMillis(1).toNanos();
     private static final int MAX_HANDOFF_RETRY_STEPS = 50;
     private static final Status CLOSED = Status.UNAVAILABLE.withDescription("the gateway is shutting down");
-    private static final Status CLOCK_STEPPED = Status.UNAVAILABLE.withDescription(
-            "observed_at_ms cannot be checked until this node has compared its clock with the others");
 
     private final NodeRuntime runtime;
     private final Peers peers;
@@ -68,7 +65,6 @@ public final class UpdateRouter implements AutoCloseable {
     private final long sessionId;
     private final ScheduledExecutorService executor;
     private final Pacer pacer;
-    private final ClusterClock clock;
     private final Queue<PendingRequest> arrivals = new ConcurrentLinkedQueue<>();
     private final UpdateAdmission admission;
     private final Deque<PendingRequest> requests = new ArrayDeque<>();
@@ -89,7 +85,6 @@ public final class UpdateRouter implements AutoCloseable {
         runtime = peers.getRuntime();
         sessionId = runtime.createUniqueId();
         executor = runtime.createScheduler("update-router");
-        clock = new ClusterClock(peers, views, executor);
         pacer = new Pacer(executor, TickSchedule::send, this::flushOutboxes, runtime);
         admission =
                 new UpdateAdmission(runtime::getMonotonicNs, () -> views.get().getNodeCount());
@@ -119,11 +114,6 @@ public final class UpdateRouter implements AutoCloseable {
         admission.checkCapacity(MAX_REQUEST_UPDATE_COUNT);
     }
 
-    /** See {@link UpdateValidator#findInvalidUpdates}. */
-    public Map<Integer, Status> findInvalidUpdates(UpdateRequest request) {
-        return clock.isResampling() ? Map.of() : UpdateValidator.findInvalidUpdates(request, clock.getTimeMs());
-    }
-
     /** Validates {@code request} on the calling thread. Throws if it is refused as a whole. */
     public CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request) {
         int updateCount = request.getUpdatesCount();
@@ -131,15 +121,8 @@ public final class UpdateRouter implements AutoCloseable {
         if (updateCount == 0) {
             return CompletableFuture.completedFuture(UpdateResponse.getDefaultInstance());
         }
-        boolean isResampling = clock.isResampling();
-        long nowMs = clock.getTimeMs();
-        if (isResampling
-                && request.getUpdatesList().stream()
-                        .anyMatch(update -> update.getObservedAtMs() > nowMs + FutureTimes.MAX_CLOCK_LEAD_MS)) {
-            throw CLOCK_STEPPED.asRuntimeException();
-        }
         admission.admitUpdates(updateCount);
-        PendingRequest pending = new PendingRequest(request, nowMs, runtime);
+        PendingRequest pending = new PendingRequest(request, runtime);
         synchronized (arrivals) {
             if (isClosed) {
                 throw CLOSED.asRuntimeException();
@@ -306,7 +289,7 @@ public final class UpdateRouter implements AutoCloseable {
                     nodeId, batch, Status.fromCodeValue(reply.getErrorCode()).withDescription(reply.getErrorMessage()));
         } else if (outbox.removeBatch(batch)) {
             confirmer.recordCommit(nodeId, batch, reply.getResult().getSequence());
-            onResult(batch, reply.getResult());
+            onResult(batch, reply);
             if (outbox.hasQueuedTrucks()) {
                 pacer.requestFlush();
             }
@@ -339,7 +322,8 @@ public final class UpdateRouter implements AutoCloseable {
         scheduleRedirects();
     }
 
-    private void onResult(PendingBatch batch, BatchResult result) {
+    private void onResult(PendingBatch batch, BatchReply reply) {
+        BatchResult result = reply.getResult();
         int partition = batch.message.getPartition();
         Iterator<Redirect> redirects = result.getRedirectsList().iterator();
         int outcomeIndex = 0;
@@ -351,21 +335,25 @@ public final class UpdateRouter implements AutoCloseable {
             } else if (outcome == Outcome.APPLIED
                     || outcome == Outcome.SUPERSEDED
                     || outcome == Outcome.FORGOTTEN
+                    || outcome == Outcome.TIME_AHEAD
+                    || outcome == Outcome.CLOCK_UNCONFIRMED
                     || outcome == Outcome.SEND_TIME_REFUSED
                     || outcome == Outcome.BACKUP_TOO_OLD
                     || outcome == Outcome.NOT_NEWEST
                     || (outcome == Outcome.NO_MEMORY && !truck.isLookup)) {
                 int endIndex = outcomeIndex + batch.message.getOperations(index).getUpdatesCount();
                 for (; outcomeIndex < endIndex; outcomeIndex++) {
-                    truck.finishNext(partition, result, outcomeIndex);
+                    truck.finishNext(reply, outcomeIndex);
                 }
                 // The truck's later updates must not overtake the refused one.
-                while (!truck.isFinished() && result.getOutcomes(endIndex - 1) == Outcome.SEND_TIME_REFUSED) {
-                    truck.finishNext(partition, result, endIndex - 1);
+                Outcome lastOutcome = result.getOutcomes(endIndex - 1);
+                while (!truck.isFinished()
+                        && (lastOutcome == Outcome.SEND_TIME_REFUSED || lastOutcome == Outcome.CLOCK_UNCONFIRMED)) {
+                    truck.finishNext(reply, endIndex - 1);
                 }
                 owners.putOwner(truck.hash, partition);
                 if (!truck.isFinished()) {
-                    rerouteTruck(truck, partition, result.getOutcomes(endIndex - 1), redirects);
+                    rerouteTruck(truck, partition, lastOutcome, redirects);
                 }
             } else {
                 outcomeIndex++;

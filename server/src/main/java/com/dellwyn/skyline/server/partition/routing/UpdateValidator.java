@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.server.partition.routing;
 
-import static com.dellwyn.skyline.server.partition.state.FutureTimes.MAX_CLOCK_LEAD_MS;
-
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
@@ -41,12 +39,12 @@ public final class UpdateValidator {
     private UpdateValidator() {}
 
     /** Returns the error of each invalid update of {@code request}, by its index. */
-    public static Map<Integer, Status> findInvalidUpdates(UpdateRequest request, long nowMs) {
+    public static Map<Integer, Status> findInvalidUpdates(UpdateRequest request) {
         Map<Integer, Status> errorsByIndex = new HashMap<>();
         for (int index = 0; index < request.getUpdatesCount(); index++) {
             try {
                 var _ = validateId(request.getUpdates(index).getTruckId());
-                var _ = validateUpdate(request, index, nowMs);
+                var _ = validateUpdate(request, index);
             } catch (StatusRuntimeException exception) {
                 errorsByIndex.put(index, exception.getStatus());
             }
@@ -55,9 +53,9 @@ public final class UpdateValidator {
     }
 
     /** Returns the update at {@code index}, with its id if it has an {@code update_number}. */
-    static FieldUpdate validateUpdate(UpdateRequest request, int index, long nowMs) {
+    static FieldUpdate validateUpdate(UpdateRequest request, int index) {
         Update update = request.getUpdates(index);
-        FieldUpdate stored = validateUpdate(update, nowMs);
+        FieldUpdate stored = validateUpdate(update);
         return update.hasUpdateNumber()
                 ? stored.toBuilder().setId(validateUpdateId(request, update)).build()
                 : stored;
@@ -76,7 +74,7 @@ public final class UpdateValidator {
         return id;
     }
 
-    public static FieldUpdate validateUpdate(Update update, long nowMs) {
+    public static FieldUpdate validateUpdate(Update update) {
         boolean hasField = update.hasPricePerMile()
                 || update.hasRating()
                 || update.hasHoursLeft()
@@ -109,7 +107,7 @@ public final class UpdateValidator {
             stored.setTimeMs(
                     update.hasFieldTimesMs()
                             ? validateExportedTime("observed_at_ms", update.getObservedAtMs())
-                            : validateTime("observed_at_ms", update.getObservedAtMs(), nowMs));
+                            : validateTime(update.getObservedAtMs()));
         }
         if (update.hasPricePerMile()) {
             stored.setPrice(Quantity.PRICE.toStored("price_per_mile", update.getPricePerMile()));
@@ -160,15 +158,16 @@ public final class UpdateValidator {
         return FacePoint.fromE7(fixes.getInt(), fixes.getInt());
     }
 
-    private static long validateTime(String name, long timeMs, long nowMs) {
+    /** The partition compares the time with its clock. */
+    private static long validateTime(long timeMs) {
         if (EPOCH_SECONDS.contains(timeMs)) {
             throw Statuses.createInvalidArgument(
-                    "%s is %d, which looks like epoch seconds; multiply it by 1000".formatted(name, timeMs));
+                    "observed_at_ms is %d, which looks like epoch seconds; multiply it by 1000".formatted(timeMs));
         }
-        if (timeMs < 0 || timeMs > nowMs + MAX_CLOCK_LEAD_MS) {
+        if (timeMs < 0 || timeMs > Rows.MAX_TIME_MS) {
             throw Statuses.createInvalidArgument(
-                    "%s is %d, but must be in [0, %d], at most 5 minutes ahead of the server"
-                            .formatted(name, timeMs, nowMs + MAX_CLOCK_LEAD_MS));
+                    "observed_at_ms is %d, but must be a Unix time in milliseconds, at most 5 minutes ahead of the server"
+                            .formatted(timeMs));
         }
         return timeMs;
     }

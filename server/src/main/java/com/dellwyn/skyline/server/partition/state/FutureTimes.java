@@ -1,9 +1,11 @@
 package com.dellwyn.skyline.server.partition.state;
 
+import static com.dellwyn.skyline.server.partition.state.ClockRules.MAX_CLOCK_ERROR_MS;
+import static com.dellwyn.skyline.server.partition.state.ClockRules.MAX_CLOCK_LEAD_MS;
+
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
 import com.google.common.primitives.Longs;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -13,12 +15,6 @@ import java.util.stream.IntStream;
  * journal/n07-wrong-server-clock.md.
  */
 public final class FutureTimes {
-    /** How far a client's time may be ahead of the cluster's clock. */
-    public static final long MAX_CLOCK_LEAD_MS = Duration.ofMinutes(5).toMillis();
-
-    /** The clocks of two leaders may each differ from the median by 1 s. */
-    private static final long MAX_IGNORED_STEP_MS = 2_000;
-
     private FutureTimes() {}
 
     /** Returns {@code row} with every correction that a client's time supports, and with the old times behind its fence. */
@@ -35,7 +31,7 @@ public final class FutureTimes {
      * supersede a current {@code observedAtMs} that is closer to that clock than to the one that assigned it.
      */
     private static byte[] correctStep(byte[] row, long observedAtMs, long nowMs, long ageMs) {
-        if (!mayHaveClockTime(row) || Rows.getNewestTimeMs(row) < Math.max(observedAtMs, nowMs + MAX_IGNORED_STEP_MS)) {
+        if (!mayHaveClockTime(row) || Rows.getNewestTimeMs(row) < Math.max(observedAtMs, nowMs + MAX_CLOCK_ERROR_MS)) {
             return row;
         }
         long lastUpdateMs = computeLastUpdateMs(row, nowMs, ageMs);
@@ -43,7 +39,7 @@ public final class FutureTimes {
         long stepMs = Rows.getNewestTimeMs(row) - cutoffMs;
         boolean isCurrent =
                 observedAtMs > Math.max(cutoffMs, nowMs - MAX_CLOCK_LEAD_MS) && observedAtMs <= nowMs + stepMs / 2;
-        return stepMs > MAX_IGNORED_STEP_MS && isCurrent ? lowerRow(row, cutoffMs, lastUpdateMs) : row;
+        return stepMs > MAX_CLOCK_ERROR_MS && isCurrent ? lowerRow(row, cutoffMs, lastUpdateMs) : row;
     }
 
     /**
@@ -74,7 +70,7 @@ public final class FutureTimes {
 
     /** Returns the newest time that a client or a correct clock can have given {@code row}. */
     static long computeCorrectBoundMs(byte[] row, long nowMs, long ageMs) {
-        return Math.max(computeLastUpdateMs(row, nowMs, ageMs), Rows.getVerifiedTimeMs(row)) + MAX_IGNORED_STEP_MS;
+        return Math.max(computeLastUpdateMs(row, nowMs, ageMs), Rows.getVerifiedTimeMs(row)) + MAX_CLOCK_ERROR_MS;
     }
 
     /** The age never runs faster than real time, so the result is not too early. */

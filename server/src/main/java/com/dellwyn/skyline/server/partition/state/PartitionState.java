@@ -339,7 +339,12 @@ public final class PartitionState {
         Outcome admission = Outcome.APPLIED;
         for (FieldUpdate update : operation.getUpdatesList()) {
             // A retry can apply an update with one of these outcomes. Later updates must not overtake it.
-            if (admission != Outcome.NO_MEMORY && admission != Outcome.SEND_TIME_REFUSED) {
+            if (admission != Outcome.NO_MEMORY
+                    && admission != Outcome.SEND_TIME_REFUSED
+                    && admission != Outcome.CLOCK_UNCONFIRMED) {
+                admission = ClockRules.admitUpdate(update, command);
+            }
+            if (admission == Outcome.APPLIED) {
                 admission = forbidsGrowth && needsMemory(slot, row, update, command)
                         ? Outcome.NO_MEMORY
                         : admitUpdate(id, update, command);

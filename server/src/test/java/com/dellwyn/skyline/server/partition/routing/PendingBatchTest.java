@@ -20,7 +20,6 @@ class PendingBatchTest {
                             .addUpdates(TestUpdates.createPrice("A", 1))
                             .addUpdates(TestUpdates.createPrice("B", 1))
                             .build(),
-                    0,
                     SystemRuntime.INSTANCE)
             .trucks;
     private final UpdateBatch message = UpdateBatch.newBuilder()

@@ -47,8 +47,8 @@ class UpdateValidatorTest {
                         "fixes[1].weight is 0, but must be in [1E-12, 1E12]"),
                 Arguments.of(createTruck().addAllFixes(Collections.nCopies(32, fix.build())), "fixes has 33 entries"),
                 Arguments.of(
-                        createTruck().setObservedAtMs(NOW_MS + 300_001),
-                        "observed_at_ms is 1300001, but must be in [0, 1300000]"),
+                        createTruck().setObservedAtMs(1_700_000_000_000_000L),
+                        "observed_at_ms is 1700000000000000, but must be a Unix time in milliseconds"),
                 Arguments.of(createTruck().setObservedAtMs(-1), "observed_at_ms is -1"),
                 Arguments.of(createTruck().setEquipment("x".repeat(33)), "equipment has 33 bytes"),
                 Arguments.of(createTruck().setRemove(true), "remove is true"),
@@ -86,8 +86,8 @@ class UpdateValidatorTest {
     @ParameterizedTest
     @MethodSource("listInvalidUpdates")
     void invalidUpdateNamesItsFieldAndValue(Update.Builder update, String expectedMessage) {
-        PendingRequest request = new PendingRequest(
-                UpdateRequest.newBuilder().addUpdates(update).build(), NOW_MS, SystemRuntime.INSTANCE);
+        PendingRequest request =
+                new PendingRequest(UpdateRequest.newBuilder().addUpdates(update).build(), SystemRuntime.INSTANCE);
 
         UpdateResult result = request.response.resultNow().getResults(0);
         assertThat(result.getError().getCode()).isEqualTo("INVALID_ARGUMENT");
@@ -107,7 +107,7 @@ class UpdateValidatorTest {
                 .build();
 
         assertThat(List.of(removal, truck))
-                .map(update -> UpdateValidator.validateUpdate(update, NOW_MS).getTimeMs())
+                .map(update -> UpdateValidator.validateUpdate(update).getTimeMs())
                 .containsOnly(timeMs);
     }
 
@@ -120,7 +120,7 @@ class UpdateValidatorTest {
                 .setObservedAtMs(NOW_MS + 300_000)
                 .build();
 
-        assertThat(UpdateValidator.validateUpdate(update, NOW_MS))
+        assertThat(UpdateValidator.validateUpdate(update))
                 .isEqualTo(FieldUpdate.newBuilder()
                         .setPrice(2_000)
                         .setRating(414)
@@ -137,7 +137,7 @@ class UpdateValidatorTest {
         Fix.Builder fix = Fix.newBuilder().setLat(lat).setLon(lon).setWeight(14).setAccuracyMeters(accuracyMeters);
 
         ByteBuffer fixes = UpdateValidator.validateUpdate(
-                        createTruck().setFixes(0, fix).build(), NOW_MS)
+                        createTruck().setFixes(0, fix).build())
                 .getFixes()
                 .asReadOnlyByteBuffer()
                 .order(ByteOrder.LITTLE_ENDIAN);
@@ -162,7 +162,7 @@ class UpdateValidatorTest {
         Update update = createRestoredTruck(FieldTimes.newBuilder())
                 .setFixes(0, Fix.newBuilder().setLat(0).setLon(0))
                 .build();
-        assertThat(UpdateValidator.validateUpdate(update, NOW_MS).getFixes().substring(0, 8))
+        assertThat(UpdateValidator.validateUpdate(update).getFixes().substring(0, 8))
                 .containsOnly((byte) 0);
     }
 

@@ -1,0 +1,117 @@
+package com.dellwyn.skyline.server.partition.clock;
+
+import com.dellwyn.skyline.server.partition.state.ClockRules;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+
+/**
+ * The latest sample of each peer's wall clock, which all partitions of a node share. Thread-safe.
+ *
+ * <p>Invariant: a sample counts only if the local wall clock has not stepped since its request. The monotonic clock stands
+ * still in a suspension, so that is a step too.
+ */
+public final class PeerClocks {
+    /** Reads the wall clock of a node. */
+    public interface Reader {
+        /** Passes the Unix time in milliseconds to {@code callback}, unless the call fails or exceeds {@code timeout}. */
+        void readWallTime(int nodeId, Duration timeout, LongConsumer callback);
+    }
+
+    /** Both local clocks at one moment. */
+    record LocalTime(long monotonicMs, long wallMs) {
+        long getOffsetMs() {
+            return wallMs - monotonicMs;
+        }
+
+        boolean hasSteppedSince(LocalTime earlier) {
+            return Math.abs(getOffsetMs() - earlier.getOffsetMs()) > ClockRules.TOLERANCE_MS;
+        }
+    }
+
+    private record Sample(LocalTime requestTime, long receivedMs, OffsetRange offsets) {
+        boolean isCurrent(LocalTime now) {
+            return now.monotonicMs() - receivedMs <= MAX_SAMPLE_AGE_MS && !now.hasSteppedSince(requestTime);
+        }
+    }
+
+    static final long MAX_SAMPLE_AGE_MS = 5_000;
+
+    /** Exceeds every round trip with which a leader can be elected. */
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+    private final int localNodeId;
+    private final Reader reader;
+    private final NodeRuntime runtime;
+    private final Map<Integer, Sample> samplesByNode = new HashMap<>();
+    private final Map<Integer, LocalTime> requestTimesByNode = new HashMap<>();
+
+    public PeerClocks(int localNodeId, Reader reader, NodeRuntime runtime) {
+        this.localNodeId = localNodeId;
+        this.reader = reader;
+        this.runtime = runtime;
+    }
+
+    int getLocalNodeId() {
+        return localNodeId;
+    }
+
+    LocalTime readLocalTime() {
+        return new LocalTime(runtime.getMonotonicMs(), runtime.getWallTime().toEpochMilli());
+    }
+
+    /** Returns the clock of each of {@code nodeIds} that is the local one or has a current sample. */
+    synchronized SortedMap<Integer, OffsetRange> getOffsets(List<Integer> nodeIds, LocalTime now) {
+        SortedMap<Integer, OffsetRange> offsetsByNode = new TreeMap<>();
+        for (int nodeId : nodeIds) {
+            Sample sample = samplesByNode.get(nodeId);
+            if (nodeId == localNodeId) {
+                offsetsByNode.put(nodeId, new OffsetRange(now.getOffsetMs(), now.getOffsetMs()));
+            } else if (sample != null && sample.isCurrent(now)) {
+                offsetsByNode.put(nodeId, sample.offsets());
+            }
+        }
+        return offsetsByNode;
+    }
+
+    /** Samples each of {@code nodeIds} whose last request is {@code intervalMs} old or precedes a step. */
+    void requestSamples(List<Integer> nodeIds, long intervalMs, LocalTime now) {
+        for (int nodeId : nodeIds) {
+            if (nodeId != localNodeId && tryRecordRequest(nodeId, intervalMs, now)) {
+                reader.readWallTime(nodeId, REQUEST_TIMEOUT, wallMs -> recordSample(nodeId, now, wallMs));
+            }
+        }
+    }
+
+    private synchronized boolean tryRecordRequest(int nodeId, long intervalMs, LocalTime now) {
+        LocalTime previous = requestTimesByNode.get(nodeId);
+        boolean isDue = previous == null
+                || now.monotonicMs() - previous.monotonicMs() >= intervalMs
+                || now.hasSteppedSince(previous);
+        if (isDue) {
+            requestTimesByNode.put(nodeId, now);
+        }
+        return isDue;
+    }
+
+    private synchronized void recordSample(int nodeId, LocalTime requestTime, long wallMs) {
+        LocalTime now = readLocalTime();
+        Sample previous = samplesByNode.get(nodeId);
+        // After a pause of this node, a response can overtake its deadline.
+        if (now.monotonicMs() - requestTime.monotonicMs() > REQUEST_TIMEOUT.toMillis()
+                || (previous != null && previous.requestTime().monotonicMs() > requestTime.monotonicMs())) {
+            return;
+        }
+        OffsetRange offsets = new OffsetRange(wallMs - now.monotonicMs(), wallMs - requestTime.monotonicMs());
+        // Otherwise one slow response would hide a disagreement that is shorter than its round trip.
+        if (previous != null && !now.hasSteppedSince(previous.requestTime())) {
+            offsets = offsets.narrowTo(previous.offsets());
+        }
+        samplesByNode.put(nodeId, new Sample(requestTime, now.monotonicMs(), offsets));
+    }
+}
