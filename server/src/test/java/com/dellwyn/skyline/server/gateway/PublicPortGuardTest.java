@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PublicPortGuardTest {
     private static final int MAX_CONNECTION_COUNT = 40;
+    private static final int MAX_PIPELINE_DEPTH = 128;
     private static final String[] TOKEN = {"authorization", "Bearer r"};
 
     private volatile LongSupplier nanoClock = System::nanoTime;
@@ -56,17 +57,22 @@ class PublicPortGuardTest {
     @ValueSource(strings = {"", "Authorization: Bearer r\r\n"})
     void answersAllPipelinedRequestsOfAClientThatReads(String header) throws Exception {
         RawConnection connection = openHttp1();
-        startPipelining(connection, "GET /healthz", header, 1_000);
+        BufferedReader reader = openReader(connection);
+        for (int round = 0; round < 8; round++) {
+            startPipelining(connection, "GET /healthz", header, MAX_PIPELINE_DEPTH);
 
-        assertThat(openReader(connection).lines().filter("ok"::equals).limit(1_000))
-                .hasSize(1_000);
+            assertThat(reader.lines().filter("ok"::equals).limit(MAX_PIPELINE_DEPTH))
+                    .hasSize(MAX_PIPELINE_DEPTH);
+        }
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"", "Authorization: Bearer r\r\n"})
     void stopsReadingPipelinedRequestsWhoseResponsesAccumulate(String header) throws IOException {
-        startPipelining(openBlockedHttp1(), "GET /healthz", header, 10_000);
-        waitUntilAsserted(() -> assertThat(fixture.readGauge("open.requests")).isGreaterThan(64));
+        RawConnection connection = openBlockedHttp1();
+        startPipelining(connection, "GET /healthz", header, 64);
+        waitUntilAsserted(() -> assertThat(fixture.readGauge("open.requests")).isEqualTo(65));
+        startPipelining(connection, "GET /healthz", header, 50);
 
         // Each ping takes a pass of an event loop, in which it would read more requests.
         for (RawConnection other : List.of(openHttp2(), openHttp2())) {
@@ -75,7 +81,7 @@ class PublicPortGuardTest {
             }
         }
 
-        assertThat(fixture.readGauge("open.requests")).isLessThan(2_000);
+        assertThat(fixture.readGauge("open.requests")).isEqualTo(65);
     }
 
     /** Armeria answers these requests without any decorator. */
