@@ -40,7 +40,7 @@ final class StatusBuilder {
         observation.getLiveReports().stream()
                 .filter(NodeReport::getReplicasFull)
                 .forEachOrdered(report -> status.addProblems(
-                        "New trucks%s are refused, because node %d has no memory for them. Raise its heap_mb or add nodes."
+                        "New trucks%s are refused, because node %d has no memory for them. Raise its heap_mb, add nodes, or free removed and incomplete trucks with policy.tombstone_retention_seconds."
                                 .formatted(
                                         RowLimits.refusesGrowth(report.getMemory())
                                                 ? " and updates that enlarge a truck"

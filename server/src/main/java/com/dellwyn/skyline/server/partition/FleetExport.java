@@ -59,9 +59,6 @@ final class FleetExport implements Fleet.Export {
     private ExportCut cut = new ExportCut(List.of());
     private int nextPartition;
 
-    /** Expired removals come last, so that a cluster with too little memory for them still restores the trucks. */
-    private boolean isReadingRemovals;
-
     private volatile boolean isClosed;
 
     FleetExport(Peers peers, Leaders leaders) {
@@ -147,15 +144,8 @@ final class FleetExport implements Fleet.Export {
 
     /** Takes pages from up to {@link #READ_AHEAD_COUNT} partitions in rotation. */
     private synchronized Optional<ExportPage> readNextPage() {
-        if (!isReadingRemovals && pendingPages.isEmpty() && nextPartition == captures.size()) {
-            isReadingRemovals = true;
-            nextPartition = 0;
-        }
         for (; pendingPages.size() < READ_AHEAD_COUNT && nextPartition < captures.size(); nextPartition++) {
-            if (!isReadingRemovals
-                    || requireNonNull(captures.get(nextPartition)).response().getExpiredRemovalCount() > 0) {
-                startRead(nextPartition, 0);
-            }
+            startRead(nextPartition, 0);
         }
         if (pendingPages.isEmpty()) {
             return Optional.empty();
@@ -168,11 +158,10 @@ final class FleetExport implements Fleet.Export {
     }
 
     private void startRead(int partition, int firstSlot) {
-        boolean readsRemovals = isReadingRemovals;
-        pendingPages.add(Tasks.startBlocking(runtime, () -> readPartitionPage(partition, firstSlot, readsRemovals)));
+        pendingPages.add(Tasks.startBlocking(runtime, () -> readPartitionPage(partition, firstSlot)));
     }
 
-    private PartitionPage readPartitionPage(int partition, int firstSlot, boolean readsRemovals) {
+    private PartitionPage readPartitionPage(int partition, int firstSlot) {
         Leaders.Answer<Capture> capture = requireNonNull(captures.get(partition));
         ExportRows rows;
         try {
@@ -182,7 +171,6 @@ final class FleetExport implements Fleet.Export {
                             .setPartition(partition)
                             .setSequence(capture.response().getSequence())
                             .setFirstSlot(firstSlot)
-                            .setExpiredRemovals(readsRemovals)
                             .addAllExcludedTargets(cut.listExcludedTargets(partition))
                             .build());
         } catch (StatusRuntimeException exception) {

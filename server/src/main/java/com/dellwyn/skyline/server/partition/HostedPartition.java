@@ -12,6 +12,8 @@ import com.dellwyn.skyline.server.partition.handoff.ClaimReader;
 import com.dellwyn.skyline.server.partition.handoff.LeaderTasks;
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
 import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
+import com.dellwyn.skyline.server.partition.handoff.RowLifetimes;
+import com.dellwyn.skyline.server.partition.migration.Migration;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.Effects;
 import com.dellwyn.skyline.server.partition.state.Formats;
@@ -57,7 +59,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             FeedMaintenance feeds,
             Supplier<ClusterView> views,
             PeerClocks clocks,
-            Duration positionTtl,
+            RowLifetimes lifetimes,
             Semaphore repairPermits,
             MeterRegistry registry,
             NodeRuntime runtime) {}
@@ -112,7 +114,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         this.partition = partition;
         this.feed = feed;
         this.environment = environment;
-        this.state = new PartitionState(partition);
+        this.state = Migration.createState(partition);
         appliedCounter = environment.registry().counter("skyline.updates.applied");
         expiredCounter = environment.registry().counter("skyline.positions.expired");
         entryCounter = environment.registry().counter("skyline.partition.entries");
@@ -202,7 +204,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             return CompletableFuture.failedFuture(clockStatus.asRuntimeException());
         }
         if (command.hasUpdates()) {
-            command.setPositionTtlMs(environment.positionTtl().toMillis());
+            command.setPositionTtlMs(environment.lifetimes().positionTtl().toMillis());
         }
         return getReplica()
                 .propose(command.setFormatVersion(Formats.VERSION)
@@ -305,7 +307,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     @Override
     public void installSnapshot(List<byte[]> chunks) {
         discardRows();
-        state = Snapshots.restoreState(partition, chunks);
+        state = Migration.restoreState(partition, chunks);
         publishProgress();
         feed.recordGap();
     }
@@ -331,7 +333,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                 environment.remotes(),
                 target -> environment.remotes().hasMemoryForHandoff(partition, target),
                 environment.views(),
-                environment.positionTtl(),
+                environment.lifetimes(),
                 () -> runtime.getMonotonicMs() - lastUpdateMs > IDLE_DURATION_MS,
                 ageMeter::getUnrecordedMs,
                 runtime);
@@ -443,7 +445,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
      */
     private static Command parseOrStop(byte[] entry) {
         try {
-            return Formats.parseCommand(entry);
+            return Migration.parseCommand(entry);
         } catch (IllegalArgumentException exception) {
             throw new IOError(exception);
         }

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.feed.FeedFiles;
 import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
+import com.dellwyn.skyline.server.partition.handoff.RowLifetimes;
 import com.dellwyn.skyline.server.partition.routing.Peers;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
@@ -75,7 +76,7 @@ public final class PartitionRole implements AutoCloseable {
                 feeds,
                 views,
                 new PeerClocks(nodeId, peers::readWallTime, runtime),
-                positionTtl,
+                new RowLifetimes(positionTtl, Duration.ZERO),
                 OwnershipRepair.createPermits(runtime.getMaxHeapBytes()),
                 registry,
                 runtime);

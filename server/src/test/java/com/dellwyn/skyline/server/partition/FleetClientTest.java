@@ -230,13 +230,8 @@ class FleetClientTest {
                                 .setObservedAtMs(5)
                                 .setFieldTimesMs(FieldTimes.newBuilder().setExpiredRemoval(5)))));
         assertAllApplied(applyUpdates(gateway, listIds(60).map(id -> createRemoval("recent-" + id))));
-        // A new leader deletes the rows of the expired removals at once, and they then follow all rows in an export.
         cluster.close();
         startCluster(REPLICATED);
-        await().atMost(TIMEOUT)
-                .until(() -> exportFleet().getAbsentTrucksList().stream()
-                        .skip(60)
-                        .allMatch(removal -> removal.getFieldTimesMs().hasExpiredRemoval()));
 
         assertThat(applyUpdates(
                         gateway, listIds(40).map(id -> createTruck(id, 1).setObservedAtMs(id.length() == 2 ? 6 : 4))))

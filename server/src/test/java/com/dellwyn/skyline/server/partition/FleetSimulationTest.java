@@ -44,6 +44,7 @@ class FleetSimulationTest {
     private final List<Message> grantedMessages = new ArrayList<>();
     private Random random;
     private long nowMs;
+    private boolean isUpgraded;
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("skyline.seeds", 60));
@@ -52,11 +53,28 @@ class FleetSimulationTest {
     @ParameterizedTest
     @org.junit.jupiter.params.provider.MethodSource("listSeeds")
     void everyOutcomeReadAndClosedCutMatchesTheModel(int seed) {
+        runSimulation(seed, 0);
+    }
+
+    /** The upgrade finds handoffs in flight, grants in the network, and removals that only directories remember. */
+    @ParameterizedTest
+    @org.junit.jupiter.params.provider.MethodSource("listSeeds")
+    void upgradeFromFormatSixAtAnyStepMatchesTheModel(int seed) {
+        runSimulation(seed, 100 + 20 * (seed % 60));
+    }
+
+    private void runSimulation(int seed, int upgradeStep) {
         random = new Random(seed);
+        fleet.partitions.forEach(partition -> partition.formatVersion = 6);
         for (int step = 0; step < 1_500; step++) {
+            if (step == upgradeStep) {
+                fleet.upgradePartitions();
+                isUpgraded = true;
+            }
             nowMs += random.nextInt(10) == 0 ? 1 : 0;
             fleet.partitions.forEach(partition -> partition.nowMs = nowMs);
             runRandomStep();
+            forgetFreedRows();
             fleet.partitions.forEach(partition -> {
                 partition.expiredIds.forEach(id -> getModel(id).markExpired());
                 partition.expiredIds.clear();
@@ -90,7 +108,7 @@ class FleetSimulationTest {
                 assertThat(SimulatedFleet.exportRows(fleet.capturePartitions()).orElseThrow())
                         .extracting(Rows::getId)
                         .containsAll(models.keySet().stream()
-                                .filter(id -> getModel(id).wasRemoved())
+                                .filter(id -> isUpgraded && getModel(id).wasRemoved())
                                 .toList());
                 assertThat(SimulatedFleet.exportIds(fleet.capturePartitions()).orElseThrow())
                         .containsExactlyInAnyOrderElementsOf(models.keySet().stream()
@@ -122,8 +140,11 @@ class FleetSimulationTest {
     private void collectRows(int partition) {
         fleet.partitions.get(partition).advanceAge(Duration.ofHours(random.nextInt(30)));
         RowCollector collector = new RowCollector(fleet.createLeader(partition), fleet);
-        collector.expireTombstones(PARTITION_COUNT);
-        collector.expirePositions(POSITION_TTL, random.nextBoolean());
+        collector.expireTombstones(Duration.ofHours(24), PARTITION_COUNT);
+        if (random.nextBoolean()) {
+            collector.recordAge();
+        }
+        collector.expirePositions(POSITION_TTL);
         collector.dropPointers(PARTITION_COUNT);
     }
 
@@ -137,14 +158,19 @@ class FleetSimulationTest {
         fleet.crashCountdown = -1;
     }
 
+    private void forgetFreedRows() {
+        models.forEach((id, model) -> {
+            if (fleet.partitions.stream()
+                    .allMatch(partition ->
+                            partition.state.findOwnedTrucks(List.of(id)).isEmpty())) {
+                model.forgetTombstone(!isUpgraded);
+            }
+        });
+    }
+
     private void deliverMessage(Message message) {
         ByteString id = message.id();
         ModelTruck model = getModel(id);
-        if (fleet.partitions.stream()
-                .allMatch(partition ->
-                        partition.state.findOwnedTrucks(List.of(id)).isEmpty())) {
-            model.forgetTombstone();
-        }
         Operation.Builder operation = Operation.newBuilder().setTruckId(id);
         SimulatedPartition partition = fleet.partitions.get(message.partition());
         BatchResult result = partition.executeOperation(

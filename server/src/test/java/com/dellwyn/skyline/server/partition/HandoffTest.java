@@ -8,9 +8,7 @@ import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.handoff.HandoffPlanner;
 import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
 import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
-import com.dellwyn.skyline.server.partition.handoff.RowCollector;
 import com.dellwyn.skyline.server.partition.state.Rows;
-import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Operation;
@@ -115,8 +113,9 @@ class HandoffTest {
         source.createTruck(ByteString.copyFromUtf8("170 m across"), -90.998);
         source.createTruck(ID, -90.98);
 
-        HandoffPlanner.Plan plan =
-                new HandoffPlanner(source).planHandoff(VIEW, Set.of()).orElseThrow();
+        HandoffPlanner.Plan plan = new HandoffPlanner(source, Duration.ZERO)
+                .planHandoff(VIEW, Set.of())
+                .orElseThrow();
 
         assertThat(plan.target()).isEqualTo(1);
         assertThat(plan.trucks()).extracting(Ownership::getTruckId).containsExactly(ID);
@@ -127,7 +126,7 @@ class HandoffTest {
         IntStream.range(0, 100)
                 .forEach(
                         index -> source.createTruck(ByteString.copyFromUtf8("T" + index), TestUpdates.getLongitude(1)));
-        HandoffPlanner planner = new HandoffPlanner(source);
+        HandoffPlanner planner = new HandoffPlanner(source, Duration.ZERO);
 
         assertThat(planner.planHandoff(VIEW, Set.of(1))).isEmpty();
         assertThat(planner.planHandoff(VIEW, Set.of()).orElseThrow().trucks()).hasSize(64);
@@ -137,35 +136,11 @@ class HandoffTest {
     void plannerDelaysASmallBatchForAtMost30Scans() {
         IntStream.range(0, 600).forEach(index -> source.createTruck(ByteString.copyFromUtf8("T" + index), -91.1));
         source.createTruck(ID, -90.98);
-        HandoffPlanner planner = new HandoffPlanner(source);
+        HandoffPlanner planner = new HandoffPlanner(source, Duration.ZERO);
 
         IntStream.range(0, 30)
                 .forEach(_ -> assertThat(planner.planHandoff(VIEW, Set.of())).isEmpty());
         assertThat(planner.planHandoff(VIEW, Set.of()).orElseThrow().trucks()).hasSize(1);
-    }
-
-    @Test
-    void tombstoneExpiresAtItsDirectoryAfter24HoursAndTheVersionContinues() {
-        SimulatedPartition directory = fleet.partitions.get(TruckIds.findDirectory(ID, 2));
-        RowCollector collector = new RowCollector(directory, fleet);
-        directory.createTruck(ID, 0);
-        directory.executeOperation(Operation.newBuilder()
-                .setTruckId(ID)
-                .addUpdates(FieldUpdate.newBuilder().setRemove(true)));
-
-        directory.nowMs = Duration.ofDays(1_000).toMillis();
-        directory.advanceAge(Duration.ofHours(24));
-        collector.expireTombstones(2);
-        assertThat(directory.listRows()).hasSize(1);
-
-        directory.advanceAge(Duration.ofMillis(1));
-        collector.expireTombstones(2);
-        assertThat(directory.listRows()).isEmpty();
-
-        directory.restartFromSnapshot();
-        directory.createTruck(ID, 0);
-        assertThat(Rows.getVersion(directory.frames.getLast().changes().get(ID)))
-                .isEqualTo(3);
     }
 
     private static Outcome updatePrice(SimulatedPartition partition) {

@@ -57,12 +57,16 @@ final class ModelTruck {
         return findRemovalTimeMs() >= 0 || expiredRemovalMs >= 0;
     }
 
-    void forgetTombstone() {
+    /** Only format 6 keeps the time of a freed removal. */
+    void forgetTombstone(boolean keepsRemoval) {
         assertThat(exists()).isFalse();
-        if (findRemovalTimeMs() >= 0) {
+        if (!keepsRemoval) {
+            expiredRemovalMs = -1;
+        } else if (findRemovalTimeMs() >= 0) {
             expiredRemovalMs = findNewestTimeMs();
         }
         updates.clear();
+        expiredFixes = null;
     }
 
     private long findNewestTimeMs() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
 import com.dellwyn.skyline.server.partition.handoff.RowCollector;
+import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
@@ -13,9 +14,9 @@ import com.dellwyn.skyline.server.proto.partition.UpdateId;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -25,8 +26,8 @@ class NumberedUpdateTest {
     private final SimulatedPartition source = fleet.partitions.get(0);
     private final SimulatedPartition target = fleet.partitions.get(1);
 
-    /** The {@code first_sent_at_ms} of the next updates. Clients of version 0.3.0 send none. */
-    private OptionalLong sendTimeMs = OptionalLong.empty();
+    /** The {@code first_sent_at_ms} of the next updates. */
+    private long sendTimeMs = 1;
 
     @Test
     void retryDoesNotUndoAnotherWritersUpdateAfterARestartOrAHandoff() {
@@ -41,6 +42,7 @@ class NumberedUpdateTest {
         target.advanceAge(Duration.ofMinutes(50));
 
         assertThat(applyUpdate(target, "A", 1, 0, 0)).isEqualTo(Outcome.SUPERSEDED);
+        sendTimeMs = 2;
         assertThat(applyUpdate(target, "A", 1, 1, 0)).isEqualTo(Outcome.APPLIED);
     }
 
@@ -55,7 +57,7 @@ class NumberedUpdateTest {
     /** The update of truck B raises the floor above the abandoned number, which a handoff of A would not copy. */
     @Test
     void timedUpdateAppliesAndCancelsAnAbandonedUpdateForGood() {
-        sendTimeMs = OptionalLong.of(1);
+        sendTimeMs = 1;
         applyUpdate(source, "B", 1, 6, 6);
         Operation.Builder timed = createOperation("A", 1, 5, 7);
         timed.getUpdatesBuilder(0).setTimeMs(1);
@@ -88,7 +90,7 @@ class NumberedUpdateTest {
 
     @Test
     void attemptThatIsDelayedForTwoHoursDoesNotApplyAgain() {
-        sendTimeMs = OptionalLong.of(1);
+        sendTimeMs = 1;
         assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.APPLIED);
         source.advanceAge(Duration.ofHours(2));
         assertThat(getWriterByteCount(source)).isZero();
@@ -100,24 +102,22 @@ class NumberedUpdateTest {
         assertThat(applyUpdate(target, "A", 1, 0, 0)).isEqualTo(Outcome.SEND_TIME_REFUSED);
     }
 
-    /** Such an attempt equals the first one of a new writer. */
+    /** Such an attempt would equal the first one of a new writer once its writer is evicted. The gateway refuses it too. */
     @Test
-    @ExpectedToFail(
-            value = "an attempt without first_sent_at_ms applies again after its writer's eviction",
-            withExceptions = AssertionError.class)
-    void delayedAttemptWithoutASendTimeDoesNotApplyAgain() {
-        applyUpdate(source, "A", 1, 0, 0);
-        source.advanceAge(Duration.ofHours(2));
+    void attemptWithoutASendTimeNeverApplies() {
+        Operation.Builder attempt = createOperation("A", 1, 0, 0);
+        attempt.getUpdatesBuilder(0).getIdBuilder().clearFirstSentAtMs();
 
-        assertThat(applyUpdate(source, "A", 1, 0, 0)).isNotEqualTo(Outcome.APPLIED);
+        assertThat(source.executeOperation(attempt).getOutcomes(0)).isEqualTo(Outcome.SEND_TIME_REFUSED);
+        assertThat(getWriterByteCount(source)).isZero();
     }
 
     @Test
     void attemptThatIsDelayedBehindManyWritersDoesNotApplyAgain() {
-        sendTimeMs = OptionalLong.of(1);
+        sendTimeMs = 1;
         applyUpdate(source, "A", 0, 0, 0);
         source.advanceAge(Duration.ofSeconds(2));
-        sendTimeMs = OptionalLong.of(2_000);
+        sendTimeMs = 2_000;
         UpdateBatch.Builder batch = UpdateBatch.newBuilder().setSessionId(1);
         for (int writerId = 1; writerId <= 20_000; writerId++) {
             batch.addOperations(createOperation("A", writerId, 0, 0));
@@ -126,7 +126,7 @@ class NumberedUpdateTest {
         source.advanceAge(Duration.ofSeconds(2));
 
         assertThat(applyUpdate(source, "A", 0, 1, 1)).isEqualTo(Outcome.APPLIED);
-        sendTimeMs = OptionalLong.of(1);
+        sendTimeMs = 1;
         assertThat(applyUpdate(source, "B", 0, 0, 0)).isEqualTo(Outcome.SEND_TIME_REFUSED);
         assertThat(applyUpdate(source, "A", 0, 0, 0)).isNotEqualTo(Outcome.APPLIED);
     }
@@ -136,17 +136,17 @@ class NumberedUpdateTest {
     @ValueSource(longs = {0, 1_000, 86_400_000, 200_000_000})
     void refusalStopsTheLaterUpdatesOfItsTruckAndReturnsAnAcceptedTime(long refusedMs) {
         source.nowMs = 86_400_000;
-        sendTimeMs = OptionalLong.of(source.nowMs);
+        sendTimeMs = source.nowMs;
         applyUpdate(source, "A", 1, 0, 0);
         source.nowMs = 1_000;
         source.advanceAge(Duration.ofHours(2));
-        sendTimeMs = OptionalLong.of(refusedMs);
+        sendTimeMs = refusedMs;
 
         BatchResult result =
                 source.executeOperation(createOperation("A", 2, 0, 0).addUpdates(TestUpdates.createStoredTruck(0)));
 
         assertThat(result.getOutcomesList()).containsExactly(Outcome.SEND_TIME_REFUSED, Outcome.SEND_TIME_REFUSED);
-        sendTimeMs = OptionalLong.of(result.getAcceptedSendTimeMs());
+        sendTimeMs = result.getAcceptedSendTimeMs();
         assertThat(applyUpdate(source, "A", 2, 0, 0)).isEqualTo(Outcome.APPLIED);
     }
 
@@ -154,7 +154,7 @@ class NumberedUpdateTest {
     @ParameterizedTest
     @ValueSource(longs = {60_000, 3_600_000, 36_000_000})
     void sendTimeFromBeforeAClockCorrectionAppliesOnce(long leadMs) {
-        sendTimeMs = OptionalLong.of(leadMs);
+        sendTimeMs = leadMs;
         assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.APPLIED);
         assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.SUPERSEDED);
         source.advanceAge(Duration.ofHours(2));
@@ -167,7 +167,7 @@ class NumberedUpdateTest {
             value = "a first_sent_at_ms that is 12 hours above every time in the log is refused",
             withExceptions = AssertionError.class)
     void sendTimeFromBeforeAClockCorrectionOfADayApplies() {
-        sendTimeMs = OptionalLong.of(Duration.ofDays(1).toMillis());
+        sendTimeMs = Duration.ofDays(1).toMillis();
 
         assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.APPLIED);
     }
@@ -177,7 +177,7 @@ class NumberedUpdateTest {
     void retryAppliesOnceAfterTheClockHasStepped(int stepDays) {
         source.nowMs = Duration.ofDays(1_000).toMillis();
         source.advanceAge(Duration.ofSeconds(1));
-        sendTimeMs = OptionalLong.of(source.nowMs);
+        sendTimeMs = source.nowMs;
         source.nowMs += Duration.ofDays(stepDays).toMillis();
         source.restartFromSnapshot();
 
@@ -189,20 +189,23 @@ class NumberedUpdateTest {
 
     /** The writer stays active, so it is never evicted. The clocks either run or stand still. */
     @ParameterizedTest
-    @ValueSource(longs = {0, 1_800_000})
-    void attemptThatOutlastsATombstoneCreatesNoTruckInAnotherPartition(long clockStepMs) {
-        sendTimeMs = OptionalLong.of(1);
+    @CsvSource({"0, 30, 7", "1800000, 30, 7", "0, 1, 7", "60000, 1, 7", "0, 1, 6"})
+    void attemptThatOutlastsATombstoneCreatesNoTruckInAnotherPartition(
+            long clockStepMs, int stepMinutes, int formatVersion) {
+        source.formatVersion = formatVersion;
+        sendTimeMs = 1;
         Operation.Builder attempt =
                 createOperation("A", 1, 0, 0).setGrant(Grant.newBuilder().setEpoch(1));
         attempt.getUpdatesBuilder(0).clearPrice();
         assertThat(source.executeOperation(attempt).getOutcomes(0)).isEqualTo(Outcome.APPLIED);
         for (int number = 1; number <= 49; number++) {
             source.nowMs += clockStepMs;
-            source.advanceAge(Duration.ofMinutes(30));
-            sendTimeMs = OptionalLong.of(1 + number + source.nowMs);
+            source.advanceAge(Duration.ofMinutes(stepMinutes));
+            sendTimeMs = 1 + number + source.nowMs;
             assertThat(applyUpdate(source, "B", 1, number, 0)).isEqualTo(Outcome.APPLIED);
         }
-        new RowCollector(source, fleet).expireTombstones(1);
+        fleet.upgradePartitions();
+        new RowCollector(source, fleet).expireTombstones(Duration.ofMinutes(48L * stepMinutes), 1);
         source.restartFromSnapshot();
         target.nowMs = source.nowMs;
         Grant grant = source.executeOperation(
@@ -212,6 +215,9 @@ class NumberedUpdateTest {
 
         assertThat(target.executeOperation(attempt.setGrant(grant)).getOutcomes(0))
                 .isEqualTo(Outcome.SEND_TIME_REFUSED);
+        // A freed row does not make the later attempts of its writer fail. The upgrade refuses all earlier ones.
+        assertThat(applyUpdate(target, "C", 1, 50, 0))
+                .isEqualTo(formatVersion == Formats.VERSION ? Outcome.APPLIED : Outcome.SEND_TIME_REFUSED);
     }
 
     @ParameterizedTest
@@ -256,7 +262,7 @@ class NumberedUpdateTest {
     void thousandsOfBulkWritersTakeBoundedMemoryAndRepeatNoUpdate() {
         int writerCount = 3_000;
         for (int writerId = 1; writerId <= writerCount; writerId++) {
-            sendTimeMs = OptionalLong.of(writerId);
+            sendTimeMs = writerId;
             applyBulkUpdates(writerId);
         }
         source.advanceAge(Duration.ofSeconds(2));
@@ -269,26 +275,10 @@ class NumberedUpdateTest {
 
         assertThat(fleet.partitions).allMatch(partition -> getWriterByteCount(partition) < 256 * 300);
         for (int writerId = 1; writerId <= writerCount; writerId += 7) {
-            sendTimeMs = OptionalLong.of(writerId);
+            sendTimeMs = writerId;
             assertThat(applyUpdate(fleet.partitions.get(2), "T0", writerId, 0, 0))
                     .isNotEqualTo(Outcome.APPLIED);
         }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "bulk writers without first_sent_at_ms stay for their hour in each partition that a truck passes",
-            withExceptions = AssertionError.class)
-    void thousandsOfBulkWritersWithoutASendTimeTakeBoundedMemory() {
-        for (int writerId = 1; writerId <= 3_000; writerId++) {
-            applyBulkUpdates(writerId);
-        }
-        source.advanceAge(Duration.ofMinutes(2));
-
-        moveTruck("T0", source, 1);
-        moveTruck("T0", target, 2);
-
-        assertThat(getWriterByteCount(target)).isLessThan(256 * 300);
     }
 
     /** Updates more trucks than a writer keeps exact numbers for. */
@@ -362,7 +352,7 @@ class NumberedUpdateTest {
     private Operation.Builder createOperation(String truckId, long writerId, long number, long firstPendingNumber) {
         UpdateId.Builder id =
                 UpdateId.newBuilder().setWriterId(writerId).setNumber(number).setFirstPendingNumber(firstPendingNumber);
-        sendTimeMs.ifPresent(id::setFirstSentAtMs);
+        id.setFirstSentAtMs(sendTimeMs);
         return Operation.newBuilder()
                 .setTruckId(ByteString.copyFromUtf8(truckId))
                 .setGrant(Grant.newBuilder().setEpoch(1))

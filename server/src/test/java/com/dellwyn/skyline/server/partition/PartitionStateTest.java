@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.partition.export.CapturedPartition;
+import com.dellwyn.skyline.server.partition.migration.Migration;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.RowRange;
@@ -100,26 +101,26 @@ class PartitionStateTest {
         state.apply(2, createCreations(6_000, 2));
 
         List<byte[]> chunks = capture.get();
-        RowRange restored = Snapshots.restoreState(0, chunks).getTrucks().copyAll();
+        RowRange restored = Migration.restoreState(0, chunks).getTrucks().copyAll();
 
         assertThat(chunks).hasSizeGreaterThan(3).allMatch(chunk -> chunk.length < 1 << 20);
         assertThat(restored.getSlotCount()).isEqualTo(5_000);
         IntStream.range(0, 5_000)
                 .forEach(slot -> assertThat(restored.getRow(slot)).isEqualTo(expected.getRow(slot)));
-        assertThatThrownBy(() -> Snapshots.restoreState(0, chunks.subList(0, chunks.size() - 1)))
+        assertThatThrownBy(() -> Migration.restoreState(0, chunks.subList(0, chunks.size() - 1)))
                 .hasMessageContaining("snapshot row count");
     }
 
     @Test
     void newerFormatVersionIsRefused() {
         byte[] entry =
-                createCreations(1, 1).toBuilder().setFormatVersion(7).build().toByteArray();
-        byte[] header = SnapshotHeader.newBuilder().setFormatVersion(7).build().toByteArray();
+                createCreations(1, 1).toBuilder().setFormatVersion(8).build().toByteArray();
+        byte[] header = SnapshotHeader.newBuilder().setFormatVersion(8).build().toByteArray();
 
-        assertThatThrownBy(() -> Formats.parseCommand(entry))
-                .hasMessage("log entry has format_version 7, but this build reads 1 to 6");
-        assertThatThrownBy(() -> Snapshots.restoreState(0, List.of(header)))
-                .hasMessage("snapshot has format_version 7, but this build reads 1 to 6");
+        assertThatThrownBy(() -> Migration.parseCommand(entry))
+                .hasMessage("log entry has format_version 8, but this build reads 1 to 7");
+        assertThatThrownBy(() -> Migration.restoreState(0, List.of(header)))
+                .hasMessage("snapshot has format_version 8, but this build reads 1 to 7");
     }
 
     @Test
@@ -139,15 +140,15 @@ class PartitionStateTest {
                     Fuzz.corruptBytes((random.nextBoolean() ? adopt : createCreations(2, 1)).toByteArray(), random);
             Command command;
             try {
-                command = Formats.parseCommand(entry);
+                command = Migration.parseCommand(entry);
             } catch (IllegalArgumentException exception) {
                 refusals.add(true);
                 return;
             }
-            PartitionState state = new PartitionState(0);
+            PartitionState state = Migration.createState(0);
             state.apply(1, command);
             assertIsUsable(
-                    Snapshots.restoreState(0, Snapshots.captureState(state).get()));
+                    Migration.restoreState(0, Snapshots.captureState(state).get()));
             refusals.add(false);
         });
         assertThat(refusals).containsOnly(true, false);
@@ -168,7 +169,7 @@ class PartitionStateTest {
             chunks.set(index, Fuzz.corruptBytes(chunks.get(index), random));
             PartitionState state;
             try {
-                state = Snapshots.restoreState(0, chunks);
+                state = Migration.restoreState(0, chunks);
             } catch (IllegalArgumentException exception) {
                 refusals.add(true);
                 return;

@@ -14,12 +14,16 @@ import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PositionExpiryTest {
     private static final ByteString ID = ByteString.copyFromUtf8("T1");
     private static final Duration TTL = Duration.ofHours(10);
     private static final FieldUpdate CRITERIA =
             TestUpdates.createStoredTruck(0).toBuilder().clearFixes().build();
+
+    private static final long NOW_MS = 1_800_000_000_000L;
 
     private final SimulatedFleet fleet = new SimulatedFleet(2);
     private final SimulatedPartition source = fleet.partitions.get(0);
@@ -90,11 +94,84 @@ class PositionExpiryTest {
     void truckThatIsCompletedPastItsTtlIsNeverActive() {
         storeOnlyAPosition();
         source.advanceAge(TTL);
-        source.commitCommand(
-                TestUpdates.createCommand(Formats.VERSION, 2, ID, CRITERIA).setPositionTtlMs(TTL.toMillis()));
+        assertThat(reportsExpiry(CRITERIA.toBuilder())).isTrue();
 
         assertThat(Rows.getFlags(source.state.getTrucks().getRow(0))).isEqualTo(Rows.EXPIRED_FLAG);
         assertThat(source.frames).allMatch(frame -> frame.trucks().isEmpty());
+    }
+
+    @Test
+    void ageAtArrivalCountsTowardTheTtl() {
+        source.nowMs = NOW_MS;
+
+        assertThat(reportsExpiry(createTruck(Duration.ofHours(7)))).isFalse();
+
+        source.restartFromSnapshot();
+        assertThat(isActiveAfter(source, 2)).isTrue();
+        assertThat(isActiveAfter(source, 1)).isFalse();
+    }
+
+    @Test
+    void positionThatArrivesPastTheTtlIsNeverActiveAndItsResultSaysSo() {
+        source.nowMs = NOW_MS;
+
+        assertThat(reportsExpiry(createTruck(Duration.ofDays(30)))).isTrue();
+        assertThat(reportsExpiry(createTruck(Duration.ofDays(30)))).isTrue();
+        assertThat(reportsExpiry(createTruck(TTL))).isTrue();
+
+        assertThat(Rows.getVersion(source.state.getTrucks().getRow(0))).isEqualTo(2);
+        assertThat(source.frames).allMatch(frame -> frame.trucks().isEmpty());
+        assertThat(reportsExpiry(createTruck(TTL.minusMillis(1)))).isFalse();
+        assertThat(source.frames.getLast().trucks()).containsKey(ID);
+    }
+
+    @Test
+    void oldPositionOfAnIncompleteTruckIsReportedAndStaysExpired() {
+        source.nowMs = NOW_MS;
+
+        assertThat(reportsExpiry(createPosition().setTimeMs(NOW_MS - TTL.toMillis())))
+                .isTrue();
+        assertThat(reportsExpiry(CRITERIA.toBuilder())).isTrue();
+
+        assertThat(source.frames).allMatch(frame -> frame.trucks().isEmpty());
+    }
+
+    /** A counter has no age, and a time ahead of the clock does not extend the TTL. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 999_999_999_999L, NOW_MS + 200_000})
+    void ttlOfAPositionWithoutAnAgeCountsFromItsArrival(long observedAtMs) {
+        source.nowMs = NOW_MS;
+
+        assertThat(reportsExpiry(createTruck(Duration.ZERO).setTimeMs(observedAtMs)))
+                .isFalse();
+
+        assertThat(isActiveAfter(source, 9)).isTrue();
+        assertThat(isActiveAfter(source, 1)).isFalse();
+    }
+
+    @Test
+    void oldPositionStaysActiveWithoutATtlUntilOneIsSet() {
+        source.nowMs = NOW_MS;
+        source.commitCommand(TestUpdates.createCommand(
+                Formats.VERSION, 1, ID, createTruck(Duration.ofDays(30)).build()));
+
+        assertThat(source.frames.getLast().trucks()).containsKey(ID);
+        assertThat(isActiveAfter(source, 0)).isFalse();
+    }
+
+    /** Applies {@code update} under the TTL, and returns whether its result has the position as expired. */
+    private boolean reportsExpiry(FieldUpdate.Builder update) {
+        long batchNumber = source.state.getSequence() + 1;
+        return source.applyCommand(TestUpdates.createCommand(Formats.VERSION, batchNumber, ID, update.build())
+                        .setPositionTtlMs(TTL.toMillis()))
+                .getBatchResults()
+                .getFirst()
+                .getExpiredIndicesList()
+                .contains(0);
+    }
+
+    private static FieldUpdate.Builder createTruck(Duration positionAge) {
+        return TestUpdates.createStoredTruck(0).toBuilder().setTimeMs(NOW_MS - positionAge.toMillis());
     }
 
     private void storeOnlyAPosition() {
@@ -104,7 +181,7 @@ class PositionExpiryTest {
 
     private boolean isActiveAfter(SimulatedPartition partition, int hourCount) {
         partition.advanceAge(Duration.ofHours(hourCount));
-        new RowCollector(partition, fleet).expirePositions(TTL, false);
+        new RowCollector(partition, fleet).expirePositions(TTL);
         return partition.frames.getLast().trucks().containsKey(ID);
     }
 

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.partition.export.ExportCut;
 import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
 import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
+import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.Command;
@@ -14,6 +15,7 @@ import com.dellwyn.skyline.server.proto.partition.ExportRows;
 import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -75,6 +77,15 @@ final class SimulatedFleet implements RemotePartitions {
         };
     }
 
+    /** Makes every partition commit an entry of the current format. No proposal outlasts the restart that this takes. */
+    void upgradePartitions() {
+        deliveries.clear();
+        for (SimulatedPartition partition : partitions) {
+            partition.formatVersion = Formats.VERSION;
+            partition.advanceAge(Duration.ZERO);
+        }
+    }
+
     void finishHandoffs(int source) {
         HandoffProtocol protocol = new HandoffProtocol(createLeader(source), this);
         protocol.listUnsettledTargets().forEach(protocol::finishHandoff);
@@ -123,16 +134,13 @@ final class SimulatedFleet implements RemotePartitions {
         }
         List<byte[]> rows = new ArrayList<>();
         for (int partition = 0; partition < captures.size(); partition++) {
-            for (boolean readsRemovals : List.of(false, true)) {
-                ExportRowsRequest.Builder request = ExportRowsRequest.newBuilder()
-                        .addAllExcludedTargets(cut.listExcludedTargets(partition))
-                        .setExpiredRemovals(readsRemovals);
-                do {
-                    ExportRows page = captures.get(partition).readRows(request.build());
-                    page.getRowsList().forEach(row -> rows.add(row.toByteArray()));
-                    request.setFirstSlot(page.getNextSlot());
-                } while (request.getFirstSlot() > 0);
-            }
+            ExportRowsRequest.Builder request =
+                    ExportRowsRequest.newBuilder().addAllExcludedTargets(cut.listExcludedTargets(partition));
+            do {
+                ExportRows page = captures.get(partition).readRows(request.build());
+                page.getRowsList().forEach(row -> rows.add(row.toByteArray()));
+                request.setFirstSlot(page.getNextSlot());
+            } while (request.getFirstSlot() > 0);
         }
         List<ByteString> ids =
                 rows.stream().filter(Rows::isTruck).map(Rows::getId).toList();

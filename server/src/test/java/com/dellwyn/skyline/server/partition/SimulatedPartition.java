@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
+import com.dellwyn.skyline.server.partition.migration.Migration;
 import com.dellwyn.skyline.server.partition.state.Effects;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
@@ -52,7 +53,7 @@ final class SimulatedPartition implements LedPartition {
 
     SimulatedPartition(int partition) {
         this.partition = partition;
-        this.state = new PartitionState(partition);
+        this.state = Migration.createState(partition);
     }
 
     @Override
@@ -74,7 +75,7 @@ final class SimulatedPartition implements LedPartition {
         byte[] entry =
                 command.setFormatVersion(formatVersion).setTimeMs(nowMs).build().toByteArray();
         // Raft's own entries leave gaps between the indices of commands.
-        Effects effects = state.apply(state.getSequence() + 2, Formats.parseCommand(entry));
+        Effects effects = state.apply(state.getSequence() + 2, Migration.parseCommand(entry));
         int[] slots = effects.copySlots();
         byte[][] records = effects.copyRecords();
         for (int index = 0; index < slots.length; index++) {
@@ -127,7 +128,7 @@ final class SimulatedPartition implements LedPartition {
 
     /** Replaces the state with its own snapshot, and restarts the observer as a new leader does. */
     void restartFromSnapshot() {
-        state = Snapshots.restoreState(partition, Snapshots.captureState(state).get());
+        state = Migration.restoreState(partition, Snapshots.captureState(state).get());
         assertThat(state.copyDependencies()).isEqualTo(frames.getLast().dependencies());
         assertThat(state.getSequence()).isEqualTo(frames.getLast().sequence());
         RowRange rows = state.getTrucks().copyAll();

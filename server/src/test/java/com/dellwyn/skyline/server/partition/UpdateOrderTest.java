@@ -58,6 +58,7 @@ class UpdateOrderTest {
             state.apply(
                     state.getSequence() + 1,
                     Command.newBuilder()
+                            .setFormatVersion(Formats.VERSION)
                             .setExpirePositions(
                                     ExpirePositions.newBuilder().addAllTrucks(state.findOwnedTrucks(List.of(ID))))
                             .build());

@@ -32,7 +32,6 @@ public final class CapturedPartition {
 
     private final int slotCount;
     private final Capture summary;
-    private final List<byte[]> expiredRemovals;
     private final Map<Integer, Integer> targetsByFrozenSlot = new HashMap<>();
 
     /** Null once the rows are in {@link #spillFile}. Both are null after {@link #releaseRows}. */
@@ -44,9 +43,7 @@ public final class CapturedPartition {
         RowTable trucks = state.getTrucks();
         view = trucks.openView();
         slotCount = trucks.getSlotCount();
-        expiredRemovals = state.captureExpiredRemovals();
         Capture.Builder capture = Capture.newBuilder()
-                .setExpiredRemovalCount(expiredRemovals.size())
                 .setSequence(state.getSequence())
                 .putAllDependencies(state.copyDependencies())
                 .setTruckCount(trucks.getTruckCount())
@@ -80,9 +77,6 @@ public final class CapturedPartition {
         RowView currentView = view;
         SpillFile file = spillFile;
         try {
-            if (request.getExpiredRemovals()) {
-                return buildPage(request, expiredRemovals::get);
-            }
             if (currentView != null) {
                 return buildPage(request, currentView.getRows()::getRow);
             }
@@ -151,13 +145,12 @@ public final class CapturedPartition {
     private ExportRows buildPage(ExportRowsRequest request, RowReader reader) throws IOException {
         ExportRows.Builder page = ExportRows.newBuilder();
         int byteCount = 0;
-        int endSlot = request.getExpiredRemovals() ? expiredRemovals.size() : slotCount;
-        for (int slot = request.getFirstSlot(); slot < endSlot; slot++) {
+        for (int slot = request.getFirstSlot(); slot < slotCount; slot++) {
             if (byteCount >= PAGE_BYTES) {
                 return page.setNextSlot(slot).build();
             }
             byte[] row = reader.readRow(slot);
-            Integer target = request.getExpiredRemovals() ? null : targetsByFrozenSlot.get(slot);
+            Integer target = targetsByFrozenSlot.get(slot);
             if (row != null
                     && (target == null || !request.getExcludedTargetsList().contains(target))) {
                 page.addRows(UnsafeByteOperations.unsafeWrap(row));

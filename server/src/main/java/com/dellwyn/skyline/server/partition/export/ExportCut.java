@@ -43,9 +43,7 @@ public final class ExportCut {
     }
 
     public long countAbsentTrucks() {
-        return countRows(
-                capture -> capture.getAbsentTruckCount() + (long) capture.getExpiredRemovalCount(),
-                Capture.FrozenTrucks::getAbsentTruckCount);
+        return countRows(Capture::getAbsentTruckCount, Capture.FrozenTrucks::getAbsentTruckCount);
     }
 
     private long countRows(ToLongFunction<Capture> storedCount, ToLongFunction<Capture.FrozenTrucks> frozenCount) {

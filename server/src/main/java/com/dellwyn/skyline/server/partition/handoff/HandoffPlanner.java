@@ -6,12 +6,13 @@ import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.partition.state.Directory;
 import com.dellwyn.skyline.server.partition.state.RowRange;
 import com.dellwyn.skyline.server.partition.state.RowTable;
 import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.TombstoneExpiry;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +30,7 @@ public final class HandoffPlanner {
 
     private record WaitingTrucks(Set<Ownership> trucks, long firstScanNumber) {}
 
-    private record Scan(RowRange rows, int slotCount, int truckCount, long ageMs) {}
+    private record Scan(RowRange rows, int slotCount, int truckCount, TombstoneExpiry expiry) {}
 
     /** Bounds the size of an entry, the trucks that are locked at once, and the engine's work per batch. */
     private static final int MAX_BATCH_TRUCK_COUNT = 500;
@@ -53,6 +54,7 @@ public final class HandoffPlanner {
     private static final double HYSTERESIS = 500 * Direction.METRE;
 
     private final LedPartition source;
+    private final Duration tombstoneRetention;
 
     /** By target, in the order in which targets are served. */
     private final Map<Integer, WaitingTrucks> waitingTrucks = new LinkedHashMap<>();
@@ -62,7 +64,8 @@ public final class HandoffPlanner {
     private int nextSlot;
     private int lastFoundCount;
 
-    public HandoffPlanner(LedPartition source) {
+    public HandoffPlanner(LedPartition source, Duration tombstoneRetention) {
+        this.tombstoneRetention = tombstoneRetention;
         this.source = source;
     }
 
@@ -118,7 +121,7 @@ public final class HandoffPlanner {
                     trucks.copyRange(firstSlot, scanCount),
                     trucks.getSlotCount(),
                     trucks.getTruckCount(),
-                    state.getAgeMs());
+                    state.createTombstoneExpiry(tombstoneRetention.toMillis()));
         });
         int endSlot = firstSlot + scan.rows().getSlotCount();
         nextSlot = endSlot < scan.slotCount() ? endSlot : 0;
@@ -129,7 +132,7 @@ public final class HandoffPlanner {
         lastFoundCount = 0;
         for (int index = 0; index < scan.rows().getSlotCount(); index++) {
             byte[] row = scan.rows().getRow(index);
-            int target = row == null ? source.getPartition() : selectOwner(row, view, scan.ageMs());
+            int target = row == null ? source.getPartition() : selectOwner(row, view, scan.expiry());
             if (target != source.getPartition()) {
                 lastFoundCount++;
                 addWaitingTruck(target, scan.rows().toOwnership(index));
@@ -146,12 +149,10 @@ public final class HandoffPlanner {
         }
     }
 
-    private int selectOwner(byte[] row, ClusterView view, long ageMs) {
+    private int selectOwner(byte[] row, ClusterView view, TombstoneExpiry expiry) {
         int owner = source.getPartition();
         if (!Rows.isTruck(row)) {
-            return Directory.isExpiredTombstone(row, ageMs)
-                    ? TruckIds.findDirectory(Rows.getId(row), view.getPartitionCount())
-                    : owner;
+            return expiry.isDue(row) ? TruckIds.findDirectory(Rows.getId(row), view.getPartitionCount()) : owner;
         }
         FacePoint position = FacePoint.fromE7(TruckRecord.getLatE7(row, 0), TruckRecord.getLonE7(row, 0));
         int region = view.findRegion(position);

@@ -60,6 +60,7 @@ public final class HandoffProtocol {
                                 .setSource(source.getPartition())
                                 .setFreezeSequence(outgoing.getFreezeSequence())
                                 .setSourceAgeMs(state.getAgeMs())
+                                .setMinVersion(state.getMinVersion())
                                 .addAllWriters(
                                         state.getWriters().copyForTrucks(outgoing.getTruckIdsList(), state.getAgeMs()))
                                 .setWriterWatermarkMs(state.getWriters().getWatermarkMs())

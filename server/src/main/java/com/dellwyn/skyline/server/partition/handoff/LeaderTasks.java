@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -45,7 +46,7 @@ public final class LeaderTasks {
     private final LedPartition local;
     private final IntPredicate targetHasMemory;
     private final Supplier<ClusterView> views;
-    private final Duration positionTtl;
+    private final RowLifetimes lifetimes;
     private final BooleanSupplier isIdle;
     private final LongSupplier unrecordedAgeMs;
     private final HandoffProtocol protocol;
@@ -63,21 +64,21 @@ public final class LeaderTasks {
             RemotePartitions remotes,
             IntPredicate targetHasMemory,
             Supplier<ClusterView> views,
-            Duration positionTtl,
+            RowLifetimes lifetimes,
             BooleanSupplier isIdle,
             LongSupplier unrecordedAgeMs,
             NodeRuntime runtime) {
         this.runtime = runtime;
         executor = Executors.newThreadPerTaskExecutor(runtime.getVirtualThreadFactory());
 
-        this.positionTtl = positionTtl;
+        this.lifetimes = lifetimes;
         this.isIdle = isIdle;
         this.unrecordedAgeMs = unrecordedAgeMs;
         this.local = local;
         this.targetHasMemory = targetHasMemory;
         this.views = views;
         this.protocol = new HandoffProtocol(local, remotes);
-        this.planner = new HandoffPlanner(local);
+        this.planner = new HandoffPlanner(local, lifetimes.tombstoneRetention());
         this.collector = new RowCollector(local, remotes);
     }
 
@@ -97,21 +98,32 @@ public final class LeaderTasks {
                     () -> planner.hasBacklog() && isIdle.getAsBoolean() ? IDLE_HANDOFF_INTERVAL : HANDOFF_INTERVAL,
                     this::startHandoffs);
         });
-        startScans(COLLECTION_INTERVAL, this::collectRows);
-        if (positionTtl.isPositive()) {
-            Duration maxDelay = Comparators.min(
-                    COLLECTION_INTERVAL, Comparators.max(MIN_EXPIRY_INTERVAL, positionTtl.dividedBy(10)));
-            // With its jitter, the interval leaves a quarter of maxDelay for the lag of the age and for the commits.
-            startScans(
-                    maxDelay.multipliedBy(6).dividedBy(10),
-                    () -> collector.expirePositions(
-                            positionTtl, unrecordedAgeMs.getAsLong() > maxDelay.toMillis() / 10));
-            executor.execute(() -> runAttempt(() -> {
-                if (local.readState(state -> state.getRestarts().getSkippedCount()) > 0) {
-                    recordAgeUntil(maxDelay);
-                }
-            }));
+        startScans(COLLECTION_INTERVAL, () -> collector.dropPointers(views.get().getPartitionCount()));
+        startExpiry(lifetimes.positionTtl(), collector::expirePositions);
+        startExpiry(
+                lifetimes.tombstoneRetention(),
+                retention -> collector.expireTombstones(retention, views.get().getPartitionCount()));
+    }
+
+    /** Scans for what is older than {@code lifetime}, unless that is zero. */
+    private void startExpiry(Duration lifetime, Consumer<Duration> scan) {
+        if (lifetime.isZero()) {
+            return;
         }
+        Duration maxDelay =
+                Comparators.min(COLLECTION_INTERVAL, Comparators.max(MIN_EXPIRY_INTERVAL, lifetime.dividedBy(10)));
+        // With its jitter, the interval leaves a quarter of maxDelay for the lag of the age and for the commits.
+        startScans(maxDelay.multipliedBy(6).dividedBy(10), () -> {
+            if (unrecordedAgeMs.getAsLong() > maxDelay.toMillis() / 10) {
+                collector.recordAge();
+            }
+            scan.accept(lifetime);
+        });
+        executor.execute(() -> runAttempt(() -> {
+            if (local.readState(state -> state.getRestarts().getSkippedCount()) > 0) {
+                recordAgeUntil(maxDelay);
+            }
+        }));
     }
 
     /**
@@ -127,7 +139,7 @@ public final class LeaderTasks {
             runAttempt(() -> {
                 Tasks.sleepFor(runtime, delay);
                 if (unrecordedAgeMs.getAsLong() > delay.toMillis() / 2) {
-                    collector.recordAge(positionTtl);
+                    collector.recordAge();
                 }
             });
             interval = Comparators.max(
@@ -159,7 +171,6 @@ public final class LeaderTasks {
         planner.setFullTargets(Set.copyOf(fullTargetDeadlinesMs.keySet()));
         planner.planHandoff(views.get(), busyTargets)
                 .ifPresent(plan -> startForTarget(plan.target(), () -> moveRows(plan)));
-        collector.expireImportedRemovals(views.get().getPartitionCount());
     }
 
     /**
@@ -175,12 +186,6 @@ public final class LeaderTasks {
         if (!rows.isEmpty()) {
             protocol.moveTrucks(plan.target(), rows);
         }
-    }
-
-    private void collectRows() {
-        int partitionCount = views.get().getPartitionCount();
-        collector.expireTombstones(partitionCount);
-        collector.dropPointers(partitionCount);
     }
 
     /** Each target has its own thread, so an unreachable one does not delay the others. */

@@ -1,11 +1,10 @@
 package com.dellwyn.skyline.server.partition.handoff;
 
-import com.dellwyn.skyline.server.partition.state.Directory;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
-import com.dellwyn.skyline.server.partition.state.PositionExpiry;
 import com.dellwyn.skyline.server.partition.state.RowRange;
 import com.dellwyn.skyline.server.partition.state.RowView;
 import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.TombstoneExpiry;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.DropPointers;
@@ -20,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,9 +37,6 @@ public final class RowCollector {
 
     private final LedPartition local;
     private final RemotePartitions remotes;
-
-    /** The state's flag, from the first scan on, so that polling it needs no task on the group's thread. */
-    private volatile AtomicBoolean hasDueTombstones = new AtomicBoolean();
 
     public RowCollector(LedPartition local, RemotePartitions remotes) {
         this.local = local;
@@ -81,64 +77,47 @@ public final class RowCollector {
         });
     }
 
-    /** Deletes the tombstones past retention whose directory is this partition. Handoff brings the others there. */
-    public void expireTombstones(int partitionCount) {
-        AgedRows trucks = local.readState(state -> {
-            hasDueTombstones = state.getDueTombstoneFlag();
-            hasDueTombstones.set(false);
-            return new AgedRows(state.getTrucks().openView(), state.getAgeMs());
+    /** Frees the tombstones past {@code retention} whose directory is this partition. Handoff brings the others there. */
+    public void expireTombstones(Duration retention, int partitionCount) {
+        List<Ownership> dueRows = selectRows(state -> {
+            TombstoneExpiry expiry = state.createTombstoneExpiry(retention.toMillis());
+            return row -> expiry.isDue(row)
+                    && TruckIds.findDirectory(Rows.getId(row), partitionCount) == local.getPartition();
         });
-        List<Ownership> expired = selectRows(
-                trucks.view(),
-                row -> Directory.isExpiredTombstone(row, trucks.ageMs())
-                        && TruckIds.findDirectory(Rows.getId(row), partitionCount) == local.getPartition());
-
-        for (List<Ownership> batch : Lists.partition(expired, MAX_ROWS_PER_ENTRY)) {
+        for (List<Ownership> batch : Lists.partition(dueRows, MAX_ROWS_PER_ENTRY)) {
             local.commitCommand(Command.newBuilder()
-                    .setExpireTombstones(ExpireTombstones.newBuilder().addAllTrucks(batch)));
+                    .setExpireTombstones(
+                            ExpireTombstones.newBuilder().addAllTrucks(batch).setRetentionMs(retention.toMillis())));
         }
     }
 
-    /** Scans only if expired removals were imported since the last scan. As rows, they take several times their memory. */
-    public void expireImportedRemovals(int partitionCount) {
-        if (hasDueTombstones.get()) {
-            expireTombstones(partitionCount);
+    /** Marks the trucks that have had no position for {@code ttl} of the partition's age. */
+    public void expirePositions(Duration ttl) {
+        List<Ownership> dueRows = selectRows(state -> state.createPositionExpiry(ttl.toMillis())::isDue);
+        for (List<Ownership> batch : Lists.partition(dueRows, MAX_ROWS_PER_ENTRY)) {
+            local.commitCommand(Command.newBuilder()
+                    .setExpirePositions(
+                            ExpirePositions.newBuilder().addAllTrucks(batch).setTtlMs(ttl.toMillis())));
         }
-    }
-
-    /** Marks the trucks that have had no position update for {@code ttl} of the partition's age. */
-    public void expirePositions(Duration ttl, boolean isIdle) {
-        record Scan(RowView view, PositionExpiry expiry) {}
-        if (isIdle) {
-            recordAge(ttl);
-        }
-        Scan scan = local.readState(
-                state -> new Scan(state.getTrucks().openView(), state.createPositionExpiry(ttl.toMillis())));
-        Lists.partition(selectRows(scan.view(), scan.expiry()::isDue), MAX_ROWS_PER_ENTRY)
-                .forEach(batch -> commitExpiry(batch, ttl));
     }
 
     /** Commits an empty entry, because only an entry advances the age, unless the partition has no row. */
-    void recordAge(Duration ttl) {
+    public void recordAge() {
         if (local.readState(state -> state.getTrucks().getRowCount()) > 0) {
-            commitExpiry(List.of(), ttl);
+            local.commitCommand(Command.newBuilder().setExpirePositions(ExpirePositions.getDefaultInstance()));
         }
     }
 
-    private void commitExpiry(List<Ownership> trucks, Duration ttl) {
-        local.commitCommand(Command.newBuilder()
-                .setExpirePositions(
-                        ExpirePositions.newBuilder().addAllTrucks(trucks).setTtlMs(ttl.toMillis())));
-    }
-
-    /** Closes {@code view}. */
-    private static List<Ownership> selectRows(RowView view, Predicate<byte[]> filter) {
-        try (view) {
+    /** {@code filterFactory} runs on the group's thread, and its filter on the caller's. */
+    private List<Ownership> selectRows(Function<PartitionState, Predicate<byte[]>> filterFactory) {
+        record Scan(RowView view, Predicate<byte[]> filter) {}
+        Scan scan = local.readState(state -> new Scan(state.getTrucks().openView(), filterFactory.apply(state)));
+        try (RowView view = scan.view()) {
             RowRange rows = view.getRows();
             List<Ownership> selected = new ArrayList<>();
             for (int index = 0; index < rows.getSlotCount(); index++) {
                 byte[] row = rows.getRow(index);
-                if (row != null && filter.test(row)) {
+                if (row != null && scan.filter().test(row)) {
                     selected.add(rows.toOwnership(index));
                 }
             }

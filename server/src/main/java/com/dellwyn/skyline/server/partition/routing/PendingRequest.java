@@ -31,7 +31,8 @@ final class PendingRequest {
 
     static final Status NO_MEMORY = Status.RESOURCE_EXHAUSTED.withDescription(
             "this update or an earlier one of its truck adds a truck, fixes or a longer equipment name, or has a new"
-                    + " writer_id, but a node has no memory for that; raise heap_mb of the node that status names, or add nodes");
+                    + " writer_id, but a node has no memory for that; raise heap_mb of the node that status names, add nodes, or free"
+                    + " removed and incomplete trucks with policy.tombstone_retention_seconds");
 
     private static final Status FORGOTTEN =
             Status.UNKNOWN.withDescription("update_number is too old to tell whether an earlier attempt was applied");
@@ -144,6 +145,9 @@ final class PendingRequest {
                 .setApplied(batch.getOutcomes(outcomeIndex) == Outcome.APPLIED);
         if (Collections.binarySearch(batch.getPartlySupersededIndicesList(), outcomeIndex) >= 0) {
             result.setPartlySuperseded(true);
+        }
+        if (Collections.binarySearch(batch.getExpiredIndicesList(), outcomeIndex) >= 0) {
+            result.setExpired(true);
         }
         Absence absence = batch.getAbsencesCount() == 0 ? null : batch.getAbsencesOrDefault(outcomeIndex, null);
         if (absence != null) {

@@ -383,7 +383,7 @@ public final class UpdateRouter implements AutoCloseable {
         ClusterLoad load = loads.get();
         if (load.hasFullNodeId()) {
             truck.failRemaining(Status.RESOURCE_EXHAUSTED.withDescription(
-                    "truck_id %s is new, but node %d has no memory for more trucks; raise its heap_mb or add nodes"
+                    "truck_id %s is new, but node %d has no memory for more trucks; raise its heap_mb, add nodes, or free removed and incomplete trucks with policy.tombstone_retention_seconds"
                             .formatted(truck.id.toStringUtf8(), load.getFullNodeId())));
         } else {
             routeToDirectory(truck);

@@ -140,6 +140,10 @@ public final class UpdateValidator {
             throw Statuses.createInvalidArgument(
                     "writer_id is missing from the request, but update_number requires it");
         }
+        if (!update.hasFirstSentAtMs()) {
+            throw Statuses.createInvalidArgument(
+                    "first_sent_at_ms is missing, but update_number requires it; send 0 to learn the cluster's time");
+        }
         long firstPendingNumber =
                 validateRange("first_pending_number", request.getFirstPendingNumber(), 0, MAX_UPDATE_NUMBER);
         // With a time, the number is that of an earlier update, which is no longer pending.
@@ -149,7 +153,7 @@ public final class UpdateValidator {
                 .setNumber(validateRange("update_number", update.getUpdateNumber(), minNumber, MAX_UPDATE_NUMBER))
                 .setFirstPendingNumber(firstPendingNumber);
         // The partition checks the time, so that it can return a valid one.
-        return (update.hasFirstSentAtMs() ? id.setFirstSentAtMs(update.getFirstSentAtMs()) : id).build();
+        return id.setFirstSentAtMs(update.getFirstSentAtMs()).build();
     }
 
     /** Returns the position of the first fix of {@code update}, which decides a truck's region. */

@@ -9,8 +9,6 @@ import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.proto.partition.Relocate;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.google.protobuf.ByteString;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * partition has a row or a pointer with at least the grant's epoch, until it raises its fence above the grant.
  */
 public final class Directory {
-    /** The least time, on the partition's age, for which a tombstone, the row of an absent truck, is kept. */
-    public static final long TOMBSTONE_RETENTION_MS = Duration.ofHours(24).toMillis();
-
     /** The stored age that marks the pointer of a registration. Its owner may not have created the truck. */
     private static final long REGISTRATION_AGE_MS = Long.MAX_VALUE;
 
@@ -33,7 +28,6 @@ public final class Directory {
     private final RowTable trucks;
     private final RowTable pointers;
     private final Map<Integer, Long> grantFences = new TreeMap<>();
-    private final ExpiredRemovals expiredRemovals = new ExpiredRemovals();
     private int epochFloor;
     private long versionFloor;
     private long expirySequence;
@@ -47,22 +41,21 @@ public final class Directory {
 
     /** As the directory of {@code id} at {@code sequence}, returns its owner with a grant, or null without an entry. */
     @Nullable
-    Redirect findOwner(ByteString id, long sequence) {
+    Redirect findOwner(ByteString id, long sequence, FormatRules rules) {
         int slot = trucks.findSlot(id);
         if (slot != RowTable.NO_SLOT) {
-            return createGrant(id, partition, trucks.getEpoch(slot), sequence);
+            return createGrant(id, partition, trucks.getEpoch(slot), sequence, rules);
         }
         slot = pointers.findSlot(id);
         return slot == RowTable.NO_SLOT
                 ? null
-                : createGrant(id, Rows.getOwner(pointers.getRow(slot)), pointers.getEpoch(slot), sequence);
+                : createGrant(id, Rows.getOwner(pointers.getRow(slot)), pointers.getEpoch(slot), sequence, rules);
     }
 
-    /** A truck with an expired removal starts in its directory, so that {@link #captureExpiredRemovals} sees its creation. */
-    Redirect registerOwner(ByteString id, int firstOwner, int formatVersion, Effects effects) {
-        int owner = formatVersion > FormatFour.VERSION && expiredRemovals.hasRemoval(id) ? partition : firstOwner;
+    Redirect registerOwner(ByteString id, int firstOwner, FormatRules rules, Effects effects) {
+        int owner = rules.selectFirstOwner(id, firstOwner);
         pointers.putRow(id, Rows.createPointer(id, owner, REGISTRATION_AGE_MS), epochFloor + 1);
-        return createGrant(id, owner, epochFloor + 1, effects.sequence);
+        return createGrant(id, owner, epochFloor + 1, effects.sequence, rules);
     }
 
     /** Returns whether {@code grant} proves that {@code id}, which has no row here, exists nowhere. */
@@ -141,58 +134,54 @@ public final class Directory {
         }
     }
 
-    /** Leaves only the removal of the row in {@code slot} if it is a tombstone past retention. This must be the truck's directory. */
-    void expireTombstone(int slot, int formatVersion, long watermarkMs, Effects effects) {
+    /** Frees the row in {@code slot} if it is a tombstone past retention. This must be the truck's directory. */
+    void expireTombstone(int slot, FormatRules rules, Effects effects) {
         byte[] row = trucks.getRow(slot);
-        if (!isExpiredTombstone(row, effects.ageMs)) {
+        byte[] remainingRow = rules.expireTombstone(row);
+        if (remainingRow != null) {
+            trucks.replaceRow(slot, remainingRow);
             return;
         }
-        if (formatVersion > FormatFive.VERSION && expiredRemovals.lacksCapacity(row)) {
-            trucks.replaceRow(slot, ExpiredRemovals.createOverflowRow(row));
-        } else {
-            epochFloor = Math.max(epochFloor, trucks.getEpoch(slot));
-            versionFloor = Math.max(versionFloor, Rows.getVersion(row));
-            expirySequence = effects.sequence;
-            grantFences.put(partition, effects.sequence);
-            if (formatVersion > FormatThree.VERSION) {
-                expiredRemovals.recordTombstone(row, formatVersion);
-            }
-            if (formatVersion > FormatFour.VERSION) {
-                writerWatermarkMs = watermarkMs;
-            }
-            trucks.removeRow(Rows.getId(row));
+        epochFloor = Math.max(epochFloor, trucks.getEpoch(slot));
+        versionFloor = Math.max(versionFloor, Rows.getVersion(row));
+        expirySequence = effects.sequence;
+        grantFences.put(partition, effects.sequence);
+        trucks.removeRow(Rows.getId(row));
+    }
+
+    /** Gives the freed truck {@code id} a row with its removal again, unless it has been created since. */
+    public void storeRemoval(ByteString id, long removalMs, long ageMs) {
+        int slot = pointers.findSlot(id);
+        if (trucks.findSlot(id) != RowTable.NO_SLOT
+                || (slot != RowTable.NO_SLOT && Rows.getOwner(pointers.getRow(slot)) != partition)) {
+            return;
         }
+        Grant grant = Grant.newBuilder()
+                .setVersionFloor(versionFloor)
+                .setExpiredRemovalMs(removalMs)
+                .build();
+        // The floor is at least the epoch of the freed row, and below that of every later registration.
+        int epoch = slot == RowTable.NO_SLOT ? epochFloor : pointers.getEpoch(slot);
+        trucks.putRow(id, CurrentRules.createGrantedRow(id, grant, ageMs), epoch);
+        pointers.removeRow(id);
     }
 
-    /** Returns a row for each remembered removal whose truck has none in any partition. The list is thread-safe. */
-    List<byte[]> captureExpiredRemovals() {
-        return expiredRemovals.captureRows(id -> {
-            int slot = pointers.findSlot(id);
-            return trucks.findSlot(id) == RowTable.NO_SLOT
-                    && (slot == RowTable.NO_SLOT || Rows.getOwner(pointers.getRow(slot)) == partition);
-        });
+    long getWriterWatermarkMs() {
+        return writerWatermarkMs;
     }
 
-    /** Returns an estimate of the heap usage, without the pointers. */
-    long getByteCount() {
-        return expiredRemovals.getByteCount();
-    }
-
-    public static boolean isExpiredTombstone(byte[] row, long ageMs) {
-        return !Rows.isTruck(row)
-                && ageMs - Rows.getStoredAgeMs(row) > TOMBSTONE_RETENTION_MS
-                && !ExpiredRemovals.isOverflowRow(row);
+    /** Makes the next owners of new trucks refuse every attempt that was first sent up to {@code sentAtMs}. */
+    public void raiseWriterWatermark(long sentAtMs) {
+        writerWatermarkMs = Math.max(writerWatermarkMs, sentAtMs);
     }
 
     void saveTo(SnapshotHeader.Builder header) {
-        DirectoryState.Builder state = DirectoryState.newBuilder()
+        header.getDirectoryBuilder()
                 .setEpochFloor(epochFloor)
                 .setVersionFloor(versionFloor)
                 .setExpirySequence(expirySequence)
                 .setWriterWatermarkMs(writerWatermarkMs)
                 .putAllGrantFences(grantFences);
-        expiredRemovals.saveTo(state);
-        header.setDirectory(state);
     }
 
     void restoreFrom(SnapshotHeader header) {
@@ -202,10 +191,9 @@ public final class Directory {
         expirySequence = state.getExpirySequence();
         writerWatermarkMs = state.getWriterWatermarkMs();
         grantFences.putAll(state.getGrantFencesMap());
-        expiredRemovals.restoreFrom(state);
     }
 
-    private Redirect createGrant(ByteString id, int owner, int epoch, long sequence) {
+    private Redirect createGrant(ByteString id, int owner, int epoch, long sequence, FormatRules rules) {
         Grant.Builder grant = Grant.newBuilder()
                 .setDirectory(partition)
                 .setSequence(sequence)
@@ -213,7 +201,7 @@ public final class Directory {
                 .setVersionFloor(versionFloor)
                 .setExpirySequence(expirySequence)
                 .setWriterWatermarkMs(writerWatermarkMs);
-        expiredRemovals.addToGrant(id, grant);
+        rules.addToGrant(id, grant);
         return Redirect.newBuilder().setOwner(owner).setGrant(grant).build();
     }
 }

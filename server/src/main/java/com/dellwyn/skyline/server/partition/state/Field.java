@@ -24,9 +24,9 @@ public enum Field {
     public final String apiName = name().toLowerCase(Locale.ROOT);
 
     @SuppressWarnings("EnumOrdinal") // The order is fixed by the stored formats.
-    final int index = ordinal();
+    public final int index = ordinal();
 
-    final int bit = 1 << index;
+    public final int bit = 1 << index;
 
     public boolean isIn(int fieldMask) {
         return (fieldMask & bit) != 0;

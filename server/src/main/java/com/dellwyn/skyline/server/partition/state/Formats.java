@@ -12,11 +12,10 @@ import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import org.jspecify.annotations.Nullable;
 
 /** Parses and checks log entries and rows. Every method throws IllegalArgumentException for malformed input. */
 public final class Formats {
-    /** The version in which log entries and snapshots are written. All earlier ones are read. */
+    /** The version in which log entries and snapshots are written. The package {@code migration} reads the earlier ones. */
     public static final int VERSION = 7;
 
     private Formats() {}
@@ -34,7 +33,7 @@ public final class Formats {
 
     static void checkVersion(String subject, int version) {
         checkArgument(
-                version >= FormatOne.VERSION && version <= VERSION,
+                version >= 1 && version <= VERSION,
                 "%s has format_version %s, but this build reads 1 to %s",
                 subject,
                 version,
@@ -46,7 +45,12 @@ public final class Formats {
         checkRange("elapsed_ms", command.getElapsedMs(), 0, Long.MAX_VALUE);
         switch (command.getStepCase()) {
             case UPDATES -> command.getUpdates().getBatchesList().forEach(Formats::checkBatch);
-            case ADOPT -> checkRows(command.getAdopt().getTrucks(), getTrailerBytes(command.getFormatVersion()));
+            case ADOPT -> {
+                // A proposal has no version yet. The migration checks the rows of earlier formats.
+                if (command.getFormatVersion() == 0 || command.getFormatVersion() == VERSION) {
+                    checkTruckRows(command.getAdopt().getTrucks());
+                }
+            }
             case STEP_NOT_SET -> throw new IllegalArgumentException("log entry has no step that this build knows");
             // The other steps only look up the ids that they name.
             default -> {}
@@ -85,40 +89,11 @@ public final class Formats {
         }
     }
 
-    /** Returns the size of the trailer of a truck's row in the format {@code version}. */
-    static int getTrailerBytes(int version) {
-        return switch (version) {
-            case FormatOne.VERSION -> FormatOne.TRAILER_BYTES;
-            case FormatTwo.VERSION -> FormatTwo.TRAILER_BYTES;
-            case FormatThree.VERSION -> FormatThree.TRAILER_BYTES;
-            default -> Rows.TRAILER_BYTES;
-        };
+    static void checkTruckRows(RowList rows) {
+        checkRows(rows, Rows.TRAILER_BYTES);
     }
 
-    /** Converts a truck's row in the format {@code version} to the current one. */
-    static byte[] readRow(ByteString stored, int version) {
-        return switch (version) {
-            case FormatOne.VERSION -> FormatOne.migrateRow(stored.toByteArray());
-            case FormatTwo.VERSION -> FormatTwo.migrateRow(stored.toByteArray());
-            case FormatThree.VERSION -> FormatThree.migrateRow(stored.toByteArray());
-            default -> stored.toByteArray();
-        };
-    }
-
-    /** Applies {@code update} under the rules of its entry's format. Only format 1 returns null, for NOT_FOUND. */
-    static byte @Nullable [] applyUpdate(byte[] row, FieldUpdate update, Command command, long ageMs) {
-        return switch (command.getFormatVersion()) {
-            case FormatOne.VERSION -> FormatOne.applyUpdate(row, update, command.getTimeMs(), ageMs);
-            case FormatTwo.VERSION -> FormatTwo.applyUpdate(row, update, command.getTimeMs(), ageMs);
-            case FormatThree.VERSION -> UpdateRules.correctAndMerge(row, update, command.getTimeMs(), ageMs);
-            case FormatFour.VERSION -> UpdateRules.applyUpdate(row, update, command.getTimeMs(), ageMs);
-            default ->
-                PositionExpiry.importExpiry(
-                        WrongTimeMarks.applyUpdate(row, update, command.getTimeMs(), ageMs), update);
-        };
-    }
-
-    static void checkRows(RowList rows, int trailerBytes) {
+    public static void checkRows(RowList rows, int trailerBytes) {
         checkRange("epoch count", rows.getEpochsCount(), rows.getRowsCount(), rows.getRowsCount());
         for (ByteString row : rows.getRowsList()) {
             checkRange("row length", row.size(), TruckRecord.ID_OFFSET, Integer.MAX_VALUE);
@@ -133,7 +108,7 @@ public final class Formats {
         }
     }
 
-    static void checkRange(String field, long value, long minimum, long maximum) {
+    public static void checkRange(String field, long value, long minimum, long maximum) {
         if (value < minimum || value > maximum) {
             throw new IllegalArgumentException(
                     "%s is %d, but must be in [%d, %d]".formatted(field, value, minimum, maximum));

@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -57,7 +58,7 @@ public final class Handoffs {
     /** Returns whether {@code step}, which has the current format, is an adoption or settlement that needs no entry. */
     public boolean isApplied(Command step) {
         return (step.hasSettle() && isSettled(step.getSettle()))
-                || (step.hasAdopt() && storesCopies(step.getAdopt(), Formats.VERSION));
+                || (step.hasAdopt() && storesCopies(step.getAdopt(), ByteString::toByteArray));
     }
 
     private boolean isSettled(Settle settle) {
@@ -99,9 +100,10 @@ public final class Handoffs {
         }
     }
 
-    void applyAdopt(Adopt adopt, int formatVersion, Effects effects) {
+    void applyAdopt(Adopt adopt, FormatRules rules, Effects effects) {
+        Function<ByteString, byte[]> decoder = stored -> rules.adoptRow(stored, adopt.getSourceAgeMs());
         if (adopt.getFreezeSequence() <= getIncoming(adopt.getSource()).getFreezeSequence()) {
-            if (!storesCopies(adopt, formatVersion)) {
+            if (!storesCopies(adopt, decoder)) {
                 effects.refusal = "the target does not store the trucks that partition %d froze at sequence %d"
                         .formatted(adopt.getSource(), adopt.getFreezeSequence());
             }
@@ -110,9 +112,8 @@ public final class Handoffs {
         Handoff.Builder handoff =
                 Handoff.newBuilder().setPeer(adopt.getSource()).setFreezeSequence(adopt.getFreezeSequence());
         for (int index = 0; index < adopt.getTrucks().getRowsCount(); index++) {
-            byte[] row = Formats.readRow(adopt.getTrucks().getRows(index), formatVersion);
+            byte[] row = decoder.apply(adopt.getTrucks().getRows(index));
             ByteString id = Rows.getId(row);
-            Rows.convertAges(row, adopt.getSourceAgeMs(), effects.ageMs, formatVersion);
             pointers.removeRow(id);
             int slot = trucks.putRow(id, row, adopt.getTrucks().getEpochs(index));
             lockedSlots.set(slot);
@@ -124,7 +125,7 @@ public final class Handoffs {
     }
 
     /** Returns whether {@code adopt} repeats the unsettled adoption. Its source deletes its own copies on that basis. */
-    private boolean storesCopies(Adopt adopt, int formatVersion) {
+    private boolean storesCopies(Adopt adopt, Function<ByteString, byte[]> decoder) {
         Handoff latest = getIncoming(adopt.getSource());
         RowList rows = adopt.getTrucks();
         if (latest.getFreezeSequence() != adopt.getFreezeSequence()
@@ -134,7 +135,7 @@ public final class Handoffs {
         return IntStream.range(0, rows.getRowsCount()).allMatch(index -> {
             int slot = trucks.findSlot(latest.getTruckIds(index));
             byte[] stored = trucks.getRow(slot);
-            byte[] offered = Formats.readRow(rows.getRows(index), formatVersion);
+            byte[] offered = decoder.apply(rows.getRows(index));
             Rows.setStoredAgeMs(offered, Rows.getStoredAgeMs(stored));
             Rows.setPositionAgeMs(offered, Rows.getPositionAgeMs(stored));
             return trucks.getEpoch(slot) == rows.getEpochs(index) && Arrays.equals(stored, offered);

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.state;
 
+import com.dellwyn.skyline.server.partition.state.FormatRules.RowChange;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.ExpirePositions;
@@ -25,7 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one partition. Deterministic and single-threaded, with no clock or I/O. */
@@ -35,30 +36,36 @@ public final class PartitionState {
     private final RowTable pointers = new RowTable();
     private final Sessions sessions = new Sessions();
     private final Writers writers = new Writers();
-    private final SendTimes sendTimes = new SendTimes(writers);
     private final Handoffs handoffs = new Handoffs(trucks, pointers);
     private final Directory directory;
     private final Restarts restarts = new Restarts();
     private final Map<Integer, Long> dependencies = new TreeMap<>();
-    private final AtomicBoolean hasDueTombstones = new AtomicBoolean();
+    private FormatRules rules;
     private long sequence;
     private long ageMs;
-    private long upgradeAgeMs;
 
+    /** No applied change gets a lower version. */
+    private long minVersion;
+
+    /** Creates a state that applies only entries of the current format. */
     public PartitionState(int partition) {
+        this(partition, CurrentRules::new);
+    }
+
+    public PartitionState(int partition, Function<PartitionState, FormatRules> rulesFactory) {
         this.partition = partition;
         this.directory = new Directory(partition, trucks, pointers);
+        this.rules = rulesFactory.apply(this);
     }
 
     /** Applies a command that {@link Formats#checkCommand} accepts. */
     public Effects apply(long index, Command command) {
         sequence = index;
         writers.pruneIfDue(ageMs, ageMs + command.getElapsedMs());
-        sendTimes.recordCommand(command, ageMs, ageMs + command.getElapsedMs());
         ageMs += command.getElapsedMs();
+        rules = rules.startEntry(command, ageMs - command.getElapsedMs());
         writers.mergeStates(command.getAdopt().getWritersList(), ageMs);
         writers.raiseWatermark(command.getAdopt().getWriterWatermarkMs());
-        upgradeAgeMs = command.getFormatVersion() == FormatOne.VERSION ? ageMs : upgradeAgeMs;
         Effects effects = new Effects(sequence, ageMs);
         switch (command.getStepCase()) {
             case UPDATES -> {
@@ -69,13 +76,12 @@ public final class PartitionState {
                 }
             }
             case FREEZE -> handoffs.applyFreeze(command.getFreeze(), effects);
-            case ADOPT -> handoffs.applyAdopt(command.getAdopt(), command.getFormatVersion(), effects);
+            case ADOPT -> handoffs.applyAdopt(command.getAdopt(), rules, effects);
             case RELEASE -> writers.releaseTrucks(handoffs.applyRelease(command.getRelease(), effects));
             case SETTLE -> handoffs.applySettle(command.getSettle(), effects);
             case RELOCATE -> relocateTrucks(command.getRelocate(), effects);
             case DROP_POINTERS -> directory.applyDropPointers(command.getDropPointers());
-            case EXPIRE_TOMBSTONES ->
-                expireTombstones(command.getExpireTombstones(), command.getFormatVersion(), effects);
+            case EXPIRE_TOMBSTONES -> expireTombstones(command.getExpireTombstones(), effects);
             case EXPIRE_POSITIONS -> expirePositions(command.getExpirePositions(), effects);
             case RESTART -> {
                 if (restarts.getRepairSequence() == sequence) {
@@ -111,7 +117,8 @@ public final class PartitionState {
         if (directory.provesAbsence(id, request.getGrant())) {
             return response.setAbsent(true).build();
         }
-        Redirect redirect = request.getDirectory() ? directory.findOwner(id, sequence) : directory.findForwarding(id);
+        Redirect redirect =
+                request.getDirectory() ? directory.findOwner(id, sequence, rules) : directory.findForwarding(id);
         if (redirect != null) {
             return response.setRedirect(redirect).build();
         }
@@ -163,17 +170,38 @@ public final class PartitionState {
     }
 
     public PositionExpiry createPositionExpiry(long ttlMs) {
-        return new PositionExpiry(ageMs, upgradeAgeMs, ttlMs);
+        return new PositionExpiry(ageMs, ttlMs);
+    }
+
+    public TombstoneExpiry createTombstoneExpiry(long retentionMs) {
+        return new TombstoneExpiry(ageMs, retentionMs);
+    }
+
+    public int getPartition() {
+        return partition;
+    }
+
+    public Directory getDirectory() {
+        return directory;
+    }
+
+    /** Returns a bound on the {@code first_sent_at_ms} of the executed updates of this partition's trucks and freed rows. */
+    public long getNewestSendTimeMs() {
+        return Math.max(writers.getNewestSendTimeMs(), directory.getWriterWatermarkMs());
+    }
+
+    public long getMinVersion() {
+        return minVersion;
+    }
+
+    /** Gives every later change of this partition at least {@code version}, to skip the versions of a lost history. */
+    public void raiseMinVersion(long version) {
+        minVersion = Math.max(minVersion, version);
     }
 
     /** Returns the trucks and tombstones that this partition owns. */
     public RowTable getTrucks() {
         return trucks;
-    }
-
-    /** See {@link Directory#captureExpiredRemovals}. */
-    public List<byte[]> captureExpiredRemovals() {
-        return directory.captureExpiredRemovals();
     }
 
     public RowTable getPointers() {
@@ -182,7 +210,7 @@ public final class PartitionState {
 
     /** Returns an estimate of the heap usage. */
     public long getByteCount() {
-        return trucks.getByteCount() + pointers.getByteCount() + writers.getByteCount() + directory.getByteCount();
+        return trucks.getByteCount() + pointers.getByteCount() + writers.getByteCount() + rules.getByteCount();
     }
 
     public Writers getWriters() {
@@ -203,10 +231,9 @@ public final class PartitionState {
 
     SnapshotHeader createHeader() {
         SnapshotHeader.Builder header = SnapshotHeader.newBuilder()
-                .setFormatVersion(Formats.VERSION)
                 .setSequence(sequence)
                 .setAgeMs(ageMs)
-                .setUpgradeAgeMs(upgradeAgeMs)
+                .setMinVersion(minVersion)
                 .setTruckRowCount(trucks.getRowCount())
                 .setFreeTruckSlots(ByteString.copyFrom(trucks.findFreeSlots().toByteArray()))
                 .setPointerRowCount(pointers.getRowCount())
@@ -215,7 +242,7 @@ public final class PartitionState {
         handoffs.saveTo(header);
         sessions.saveTo(header);
         header.addAllWriters(writers.copyStates(ageMs)).setWriterWatermarkMs(writers.getWatermarkMs());
-        sendTimes.saveTo(header);
+        rules.saveTo(header);
         restarts.saveTo(header);
         return header.build();
     }
@@ -223,14 +250,14 @@ public final class PartitionState {
     void restoreFrom(SnapshotHeader header) {
         sequence = header.getSequence();
         ageMs = header.getAgeMs();
-        upgradeAgeMs = header.getFormatVersion() == FormatOne.VERSION ? ageMs : header.getUpgradeAgeMs();
+        minVersion = header.getMinVersion();
         dependencies.putAll(header.getDependenciesMap());
         directory.restoreFrom(header);
         handoffs.restoreFrom(header);
         sessions.restoreFrom(header);
         writers.mergeStates(header.getWritersList(), ageMs);
         writers.raiseWatermark(header.getWriterWatermarkMs());
-        sendTimes.restoreFrom(header);
+        rules.restoreFrom(header);
         restarts.restoreFrom(header);
     }
 
@@ -285,20 +312,18 @@ public final class PartitionState {
                         result,
                         operation.hasFirstOwner()
                                 ? directory.registerOwner(
-                                        operation.getTruckId(),
-                                        operation.getFirstOwner(),
-                                        command.getFormatVersion(),
-                                        effects)
+                                        operation.getTruckId(), operation.getFirstOwner(), rules, effects)
                                 : null,
                         Outcome.NOT_REGISTERED);
             }
         }
+        rules.finishResult(result);
         return result.build();
     }
 
     /** Adds an outcome and returns true if the directory has an entry for the truck. */
     private boolean answerLookup(Operation operation, BatchResult.Builder result) {
-        Redirect redirect = directory.findOwner(operation.getTruckId(), sequence);
+        Redirect redirect = directory.findOwner(operation.getTruckId(), sequence, rules);
         if (redirect != null) {
             result.addOutcomes(Outcome.REDIRECTED).addRedirects(redirect);
         }
@@ -318,11 +343,6 @@ public final class PartitionState {
         return false;
     }
 
-    /** Returns the flag that an import sets with each row that is past retention. A scan clears it. It is not replicated. */
-    public AtomicBoolean getDueTombstoneFlag() {
-        return hasDueTombstones;
-    }
-
     private void executeUpdates(
             Operation operation, boolean forbidsGrowth, Command command, BatchResult.Builder result, Effects effects) {
         ByteString id = operation.getTruckId();
@@ -331,7 +351,7 @@ public final class PartitionState {
         if (refuseUpdates(operation, slot, result)) {
             return;
         }
-        byte[] row = slot == RowTable.NO_SLOT ? ExpiredRemovals.createFirstRow(id, grant, ageMs) : trucks.getRow(slot);
+        byte[] row = slot == RowTable.NO_SLOT ? rules.createFirstRow(id, grant) : trucks.getRow(slot);
         if (slot == RowTable.NO_SLOT) {
             writers.raiseWatermark(grant.getWriterWatermarkMs());
         }
@@ -345,9 +365,8 @@ public final class PartitionState {
                 admission = ClockRules.admitUpdate(update, command);
             }
             if (admission == Outcome.APPLIED) {
-                admission = forbidsGrowth && needsMemory(slot, row, update, command)
-                        ? Outcome.NO_MEMORY
-                        : admitUpdate(id, update, command);
+                admission =
+                        forbidsGrowth && needsMemory(slot, row, update) ? Outcome.NO_MEMORY : admitUpdate(id, update);
             }
             if (admission == Outcome.SEND_TIME_REFUSED) {
                 result.setAcceptedSendTimeMs(writers.getAcceptedSendTimeMs(command.getTimeMs()));
@@ -356,25 +375,16 @@ public final class PartitionState {
                 result.addOutcomes(admission);
                 continue;
             }
-            byte[] next = admission == Outcome.APPLIED ? Formats.applyUpdate(row, update, command, ageMs) : row;
-            if (next == null) {
-                result.addOutcomes(Outcome.NOT_FOUND);
+            RowChange change =
+                    rules.decideUpdate(row, slot == RowTable.NO_SLOT, update, admission == Outcome.SUPERSEDED);
+            if (change.refusal() != null) {
+                result.addOutcomes(change.refusal());
                 continue;
             }
-            if (UpdateRules.violatesMustBeNewest(row, next, update)) {
-                result.addOutcomes(Outcome.NOT_NEWEST);
-                continue;
-            }
-            if (ExpiredRemovals.isExpiredRemoval(update) && command.getFormatVersion() > FormatFour.VERSION) {
-                if (slot == RowTable.NO_SLOT) {
-                    // The next scan deletes this row. Without one, the truck's registration would never be deleted.
-                    next = next.clone();
-                    Rows.setStoredAgeMs(next, ageMs - Directory.TOMBSTONE_RETENTION_MS);
-                    hasDueTombstones.set(true);
-                }
-            } else if (next != row && UpdateRules.precedesEvictionFence(row, update)) {
-                result.addOutcomes(Outcome.BACKUP_TOO_OLD);
-                continue;
+            byte[] next = change.row();
+            boolean isApplied = Rows.getVersion(next) != Rows.getVersion(row);
+            if (isApplied) {
+                raiseVersion(next);
             }
             if (next != row && slot == RowTable.NO_SLOT) {
                 pointers.removeRow(id);
@@ -384,77 +394,91 @@ public final class PartitionState {
             } else if (next != row) {
                 trucks.replaceRow(slot, next);
             }
-            boolean isApplied = Rows.getVersion(next) != Rows.getVersion(row);
             if (isApplied) {
                 effects.addUpdate(slot, row, next);
             } else if (Rows.getTimeMs(next, Field.FIXES) != Rows.getTimeMs(row, Field.FIXES)) {
                 // FutureTimes has lowered a time that answers show.
                 effects.addSlotChange(slot, row, next);
             }
-            if (!Rows.isTruck(next) && command.getFormatVersion() != FormatOne.VERSION) {
-                result.putAbsences(result.getOutcomesCount(), UpdateRules.describeAbsence(next, update));
-            }
-            if (isApplied
-                    && command.getFormatVersion() > FormatTwo.VERSION
-                    && UpdateRules.hasSupersededField(row, next, update)) {
-                result.addPartlySupersededIndices(result.getOutcomesCount());
-            }
-            result.addOutcomes(isApplied ? Outcome.APPLIED : Outcome.SUPERSEDED);
             hasAppeared |= !Rows.isTruck(row) && Rows.isTruck(next);
+            boolean expires = hasAppeared && rules.isPositionDue(next, command.getPositionTtlMs());
+            addOutcome(row, next, update, expires, result);
             row = next;
         }
-        if (hasAppeared && command.getPositionTtlMs() > 0) {
+        if (hasAppeared) {
             // Scans skip an absent truck, so its position can be far past the TTL.
-            expireIfDue(slot, createPositionExpiry(command.getPositionTtlMs()), effects);
+            expireIfDue(slot, command.getPositionTtlMs(), effects);
         }
     }
 
-    private Outcome admitUpdate(ByteString id, FieldUpdate update, Command command) {
-        if (update.hasId() && update.hasTimeMs()) {
-            writers.cancelUpdates(id, update.getId(), sendTimes.admitSendTime(update.getId(), command), ageMs);
+    /** {@code next} is the row after {@code update}. {@code expires} says that this entry is about to mark its position. */
+    private static void addOutcome(
+            byte[] row, byte[] next, FieldUpdate update, boolean expires, BatchResult.Builder result) {
+        boolean isApplied = Rows.getVersion(next) != Rows.getVersion(row);
+        if (!Rows.isTruck(next)) {
+            result.putAbsences(result.getOutcomesCount(), UpdateRules.describeAbsence(next, update));
+        }
+        if (isApplied && UpdateRules.hasSupersededField(row, next, update)) {
+            result.addPartlySupersededIndices(result.getOutcomesCount());
+        }
+        if (expires || Rows.hasFlag(next, Rows.EXPIRED_FLAG)) {
+            result.addExpiredIndices(result.getOutcomesCount());
+        }
+        result.addOutcomes(isApplied ? Outcome.APPLIED : Outcome.SUPERSEDED);
+    }
+
+    private void raiseVersion(byte[] changedRow) {
+        Rows.setVersion(changedRow, Math.max(Rows.getVersion(changedRow), minVersion));
+    }
+
+    private Outcome admitUpdate(ByteString id, FieldUpdate update) {
+        if (!update.hasId()) {
             return Outcome.APPLIED;
         }
-        return update.hasId()
-                ? writers.admitUpdate(id, update.getId(), sendTimes.admitSendTime(update.getId(), command), ageMs)
-                : Outcome.APPLIED;
+        boolean acceptsSendTime = rules.admitSendTime(update.getId());
+        if (update.hasTimeMs()) {
+            writers.cancelUpdates(id, update.getId(), acceptsSendTime, ageMs);
+            return Outcome.APPLIED;
+        }
+        return writers.admitUpdate(id, update.getId(), acceptsSendTime, ageMs);
     }
 
-    private boolean needsMemory(int slot, byte[] row, FieldUpdate update, Command command) {
+    private boolean needsMemory(int slot, byte[] row, FieldUpdate update) {
         return slot == RowTable.NO_SLOT
-                || enlargesRow(row, update, command)
+                || enlargesRow(row, update)
                 || (update.hasId() && writers.exceedsReserve(update.getId()));
     }
 
-    private boolean enlargesRow(byte[] row, FieldUpdate update, Command command) {
-        byte[] next = Formats.applyUpdate(row, update, command, ageMs);
+    private boolean enlargesRow(byte[] row, FieldUpdate update) {
+        byte[] next = rules.applyUpdate(row, update);
         return next != null && next.length > row.length;
     }
 
     /** The leader's scan is only a proposal: a position update may have been committed since. */
     private void expirePositions(ExpirePositions command, Effects effects) {
-        PositionExpiry expiry = createPositionExpiry(command.getTtlMs());
         for (Ownership truck : command.getTrucksList()) {
             int slot = trucks.findSlotAtEpoch(truck);
             if (slot != RowTable.NO_SLOT && !handoffs.isLocked(slot)) {
-                expireIfDue(slot, expiry, effects);
+                expireIfDue(slot, command.getTtlMs(), effects);
             }
         }
     }
 
-    private void expireIfDue(int slot, PositionExpiry expiry, Effects effects) {
+    private void expireIfDue(int slot, long ttlMs, Effects effects) {
         byte[] row = trucks.getRow(slot);
-        if (expiry.isDue(row)) {
+        if (rules.isPositionDue(row, ttlMs)) {
             byte[] marked = PositionExpiry.markExpired(row);
+            raiseVersion(marked);
             trucks.replaceRow(slot, marked);
             effects.addUpdate(slot, row, marked);
         }
     }
 
-    private void expireTombstones(ExpireTombstones expiry, int formatVersion, Effects effects) {
+    private void expireTombstones(ExpireTombstones expiry, Effects effects) {
         for (Ownership truck : expiry.getTrucksList()) {
             int slot = trucks.findSlotAtEpoch(truck);
             if (slot != RowTable.NO_SLOT && !handoffs.isLocked(slot)) {
-                directory.expireTombstone(slot, formatVersion, writers.getWatermarkMs(), effects);
+                directory.expireTombstone(slot, rules, effects);
             }
         }
     }

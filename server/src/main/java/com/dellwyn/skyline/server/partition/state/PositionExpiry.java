@@ -1,40 +1,39 @@
 package com.dellwyn.skyline.server.partition.state;
 
-import com.dellwyn.skyline.engine.model.TruckRecord;
-import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
-import com.google.protobuf.ByteString;
-
 /**
- * Decides which trucks have had no position update for too long.
+ * Decides which trucks have had no position for too long.
  *
  * @param ageMs the partition's age
- * @param upgradeAgeMs its age at its last entry of format 1, which stands in for the unknown ages of that format
+ * @param ttlMs the position TTL, or 0 if no position expires
  */
-public record PositionExpiry(long ageMs, long upgradeAgeMs, long ttlMs) {
+public record PositionExpiry(long ageMs, long ttlMs) {
+    /** A lower {@code observed_at_ms} is a counter, which says nothing of a position's age. */
+    private static final long MIN_UNIX_TIME_MS = 1_000_000_000_000L;
+
     /** Returns whether {@code row} is a truck that is past the TTL and not yet marked. */
     public boolean isDue(byte[] row) {
-        long storedAgeMs = Rows.getPositionAgeMs(row);
-        return Rows.isTruck(row)
-                && (Rows.getFlags(row) & Rows.EXPIRED_FLAG) == 0
-                && ageMs - (storedAgeMs == Rows.UNKNOWN_AGE_MS ? upgradeAgeMs : storedAgeMs) >= ttlMs;
+        return Rows.isTruck(row) && !Rows.hasFlag(row, Rows.EXPIRED_FLAG) && isPastTtl(row);
     }
 
-    /** Returns {@code row}, marked if {@code update} has its position as expired. An expiry changes no time, so they tie. */
-    static byte[] importExpiry(byte[] row, FieldUpdate update) {
-        if (!update.getExpired() || update.getFixes().isEmpty() || Rows.hasFlag(row, Rows.EXPIRED_FLAG)) {
-            return row;
+    /** Counts the time since the new fixes of {@code row} were observed, and marks them if that reaches the TTL. */
+    void recordArrival(byte[] row, long nowMs) {
+        long observedAtMs = Rows.getTimeMs(row, Field.FIXES);
+        if (observedAtMs >= MIN_UNIX_TIME_MS && observedAtMs < nowMs) {
+            Rows.setPositionAgeMs(row, ageMs - (nowMs - observedAtMs));
+            if (isPastTtl(row)) {
+                Rows.setFlag(row, Rows.EXPIRED_FLAG, true);
+            }
         }
-        ByteString fixes = ByteString.copyFrom(
-                row, TruckRecord.getFixOffset(row, 0), TruckRecord.getFixCount(row) * Rows.FIX_BYTES);
-        boolean isSamePosition = update.getFixes().equals(fixes)
-                && UpdateRules.getAllTimesMs(update)[Field.FIXES.index] == Rows.getTimeMs(row, Field.FIXES);
-        return isSamePosition ? markExpired(row) : row;
     }
 
-    static byte[] markExpired(byte[] row) {
+    public static byte[] markExpired(byte[] row) {
         byte[] marked = row.clone();
         Rows.setFlag(marked, Rows.EXPIRED_FLAG, true);
         Rows.setVersion(marked, Rows.getVersion(row) + 1);
         return marked;
+    }
+
+    private boolean isPastTtl(byte[] row) {
+        return ttlMs > 0 && ageMs - Rows.getPositionAgeMs(row) >= ttlMs;
     }
 }

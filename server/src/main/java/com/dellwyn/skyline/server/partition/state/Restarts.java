@@ -29,6 +29,9 @@ public final class Restarts {
      */
     private long unskippedMs;
 
+    /** The format of the last entry. A leader serves no state of an earlier one, so its first entry must upgrade that. */
+    private int formatVersion = Formats.VERSION;
+
     Restarts() {}
 
     /**
@@ -49,6 +52,7 @@ public final class Restarts {
             minSequence = Math.max(minSequence, Sequences.computeRecoverySequence(nowMs));
         } else if (sequence == 0
                 || ((hasLed || elapsedMs <= Sequences.MIN_RESTART_MS)
+                        && formatVersion == Formats.VERSION
                         && !Sequences.isBaseFull(sequence)
                         && !Sequences.lacksBase(sequence))) {
             return Optional.empty();
@@ -69,6 +73,7 @@ public final class Restarts {
                     Math.max(0, unskippedMs + command.getTimeMs() - lastEntryTimeMs - (sequence - previousSequence));
         }
         lastEntryTimeMs = command.getTimeMs();
+        formatVersion = command.getFormatVersion();
         if (!command.hasRestart()) {
             return sequence;
         }
@@ -130,7 +135,7 @@ public final class Restarts {
         return true;
     }
 
-    long getFencedSequence(int partition) {
+    public long getFencedSequence(int partition) {
         return state.getFencedSequencesOrDefault(partition, 0);
     }
 
@@ -144,6 +149,7 @@ public final class Restarts {
 
     void restoreFrom(SnapshotHeader header) {
         state = header.getRestarts();
+        formatVersion = header.getFormatVersion();
         lastEntryTimeMs = header.getLastEntryTimeMs();
         unskippedMs = header.getUnskippedMs();
     }

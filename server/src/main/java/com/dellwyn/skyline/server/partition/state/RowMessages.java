@@ -53,9 +53,6 @@ public final class RowMessages {
         } else if (!isRemoved && Rows.getRemovalTimeMs(row) != NEVER_MS) {
             times.setRemoval(Rows.getRemovalTimeMs(row));
         }
-        if (Rows.getBackupFenceMs(row) != NEVER_MS && !Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG)) {
-            times.setLowered(Rows.getBackupFenceMs(row));
-        }
         return update.setFieldTimesMs(times).build();
     }
 

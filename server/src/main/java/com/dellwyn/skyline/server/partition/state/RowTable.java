@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -156,6 +157,15 @@ public final class RowTable {
             }
         }
         return sample;
+    }
+
+    /** Passes a copy of each row to {@code modification}, and stores it. */
+    public void modifyRows(Consumer<byte[]> modification) {
+        usedSlots.stream().forEach(slot -> {
+            byte[] row = getRow(slot);
+            modification.accept(row);
+            replaceRow(slot, row);
+        });
     }
 
     synchronized void replaceRow(int slot, byte[] row) {

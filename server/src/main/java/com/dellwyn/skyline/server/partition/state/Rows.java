@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  *   <li>A truck, or an absent one, which is removed or incomplete: the record, then a little-endian trailer. That has
  *       the version (8 bytes), the time of each {@link Field} but the fixes (6 each), the time of the newest full update
  *       (6) and of the newest removal (6), the stored age (6), the position's age (6), the verified time (6), the
- *       backup fence (6), the import mask (1) and the flags (1). A field without a value has the time {@link #NEVER_MS}, and is zero or empty.
+ *       send time (6), a zero byte and the flags (1). A field without a value has the time {@link #NEVER_MS}, and is zero or empty.
  *   <li>A pointer: only a record without fixes. The criteria hold the age, and the time of the fixes holds the owner.
  * </ul>
  */
@@ -30,9 +30,6 @@ public final class Rows {
     /** The bound on the magnitude of a time or an age in the trailer. */
     public static final long MAX_TIME_MS = 1L << 46;
 
-    /** The stored age of a truck whose position was written in format 1, which did not record it. */
-    static final long UNKNOWN_AGE_MS = -2 * MAX_TIME_MS;
-
     public static final int ABSENT_FLAG = 1;
     public static final int UNAVAILABLE_FLAG = 2;
     public static final int EXPIRED_FLAG = 4;
@@ -41,23 +38,17 @@ public final class Rows {
      * The equipment is empty and from an earlier format. No update may have set it, because format 1 stored a removal's
      * time there. {@link #getFlags} omits this flag and the following ones.
      */
-    static final int MIGRATED_EMPTY_EQUIPMENT_FLAG = 8;
+    public static final int MIGRATED_EMPTY_EQUIPMENT_FLAG = 8;
 
-    /** The tombstone of the removal has expired. It still supersedes older values, but partial updates end it. */
-    static final int REMOVAL_EXPIRED_FLAG = 16;
+    /** An earlier format has expired the removal's tombstone. It still supersedes older values, but partial updates end it. */
+    public static final int REMOVAL_EXPIRED_FLAG = 16;
 
-    /** The backup fence is the newest removal that the directory had evicted at the row's creation. */
-    static final int EVICTION_FENCE_FLAG = 32;
+    /** Some time of the row was read from a server's clock. */
+    public static final int CLOCK_TIME_FLAG = 64;
 
-    /** Some time of the row was read from a server's clock. With {@link #WRONG_TIMES_MARKED_FLAG}: since that was set. */
-    static final int CLOCK_TIME_FLAG = 64;
-
-    /** {@link WrongTimeMarks} has added wrong times to the import mask, and no export has replaced them yet. */
-    static final int WRONG_TIMES_MARKED_FLAG = 128;
-
-    static final int MAX_EQUIPMENT_BYTES = 32;
-    static final int TRAILER_BYTES = 76;
-    static final byte[] NO_EQUIPMENT = {};
+    public static final int MAX_EQUIPMENT_BYTES = 32;
+    public static final int TRAILER_BYTES = 76;
+    public static final byte[] NO_EQUIPMENT = {};
 
     private static final int TIME_BYTES = 6;
     private static final int FULL_UPDATE_TIME_INDEX = 5;
@@ -65,7 +56,7 @@ public final class Rows {
     private static final int STORED_AGE_INDEX = 7;
     private static final int POSITION_AGE_INDEX = 8;
     private static final int VERIFIED_TIME_INDEX = 9;
-    private static final int BACKUP_FENCE_INDEX = 10;
+    private static final int SEND_TIME_INDEX = 10;
 
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -74,19 +65,19 @@ public final class Rows {
     private Rows() {}
 
     /** Returns the row of a truck that has had no update. */
-    static byte[] createEmptyRow(ByteString id, long version) {
+    public static byte[] createEmptyRow(ByteString id, long version) {
         byte[] row = TruckRecord.allocate(
                 id.toByteArray(), NO_EQUIPMENT, Criteria.pack(0, 0, 0), NEVER_MS, 0, TRAILER_BYTES);
         // Every byte of NEVER_MS is -1.
         Arrays.fill(row, row.length - TRAILER_BYTES, row.length, (byte) NEVER_MS);
         setVersion(row, version);
-        setImportMask(row, 0);
+        row[row.length - 2] = 0;
         setFlags(row, ABSENT_FLAG);
         return row;
     }
 
     /** Allocates a row with the id, the times and the trailer of {@code previous}. The caller must then set the fixes. */
-    static byte[] allocateSuccessor(byte[] previous, byte[] equipment, long criteria, int fixCount) {
+    public static byte[] allocateSuccessor(byte[] previous, byte[] equipment, long criteria, int fixCount) {
         byte[] id = Arrays.copyOfRange(previous, TruckRecord.ID_OFFSET, TruckRecord.getIdEnd(previous, 0));
         byte[] row = TruckRecord.allocate(
                 id, equipment, criteria, TruckRecord.getFixTimeMs(previous), fixCount, TRAILER_BYTES);
@@ -116,7 +107,7 @@ public final class Rows {
         return true;
     }
 
-    static byte[] getEquipment(byte[] row) {
+    public static byte[] getEquipment(byte[] row) {
         return Arrays.copyOfRange(row, TruckRecord.getIdEnd(row, 0), TruckRecord.getFixOffset(row, 0));
     }
 
@@ -146,15 +137,15 @@ public final class Rows {
         return row[row.length - 1] & (ABSENT_FLAG | UNAVAILABLE_FLAG | EXPIRED_FLAG);
     }
 
-    static boolean hasFlag(byte[] row, int flag) {
+    public static boolean hasFlag(byte[] row, int flag) {
         return (row[row.length - 1] & flag) != 0;
     }
 
-    static void setFlags(byte[] row, int flags) {
+    public static void setFlags(byte[] row, int flags) {
         row[row.length - 1] = (byte) flags;
     }
 
-    static void setFlag(byte[] row, int flag, boolean isSet) {
+    public static void setFlag(byte[] row, int flag, boolean isSet) {
         int flags = row[row.length - 1];
         setFlags(row, isSet ? flags | flag : flags & ~flag);
     }
@@ -163,7 +154,7 @@ public final class Rows {
         return (long) LONG.get(row, row.length - TRAILER_BYTES);
     }
 
-    static void setVersion(byte[] row, long version) {
+    public static void setVersion(byte[] row, long version) {
         LONG.set(row, row.length - TRAILER_BYTES, version);
     }
 
@@ -171,7 +162,7 @@ public final class Rows {
         return field == Field.FIXES ? TruckRecord.getFixTimeMs(row) : readTime(row, getTimeIndex(field));
     }
 
-    static void setTimeMs(byte[] row, Field field, long timeMs) {
+    public static void setTimeMs(byte[] row, Field field, long timeMs) {
         if (field == Field.FIXES) {
             TruckRecord.setFixTimeMs(row, timeMs);
         } else {
@@ -193,7 +184,7 @@ public final class Rows {
         return readTime(row, FULL_UPDATE_TIME_INDEX);
     }
 
-    static void setFullUpdateTimeMs(byte[] row, long timeMs) {
+    public static void setFullUpdateTimeMs(byte[] row, long timeMs) {
         writeTime(row, FULL_UPDATE_TIME_INDEX, timeMs);
     }
 
@@ -201,7 +192,7 @@ public final class Rows {
         return readTime(row, REMOVAL_TIME_INDEX);
     }
 
-    static void setRemovalTimeMs(byte[] row, long timeMs) {
+    public static void setRemovalTimeMs(byte[] row, long timeMs) {
         writeTime(row, REMOVAL_TIME_INDEX, timeMs);
     }
 
@@ -215,78 +206,52 @@ public final class Rows {
     }
 
     /** Returns the time of each field, then that of the newest full update, and that of the newest removal. */
-    static long[] getAllTimesMs(byte[] row) {
+    public static long[] getAllTimesMs(byte[] row) {
         return LongStream.concat(
                         Field.ALL.stream().mapToLong(field -> getTimeMs(row, field)),
                         LongStream.of(getFullUpdateTimeMs(row), getRemovalTimeMs(row)))
                 .toArray();
     }
 
-    static void setAllTimesMs(byte[] row, long[] timesMs) {
+    public static void setAllTimesMs(byte[] row, long[] timesMs) {
         Field.ALL.forEach(field -> setTimeMs(row, field, timesMs[field.index]));
         setFullUpdateTimeMs(row, timesMs[Field.ALL.size()]);
         setRemovalTimeMs(row, timesMs[Field.ALL.size() + 1]);
     }
 
     /** Returns the newest time that a client has given the truck. {@link FutureTimes} lowers no time up to it. */
-    static long getVerifiedTimeMs(byte[] row) {
+    public static long getVerifiedTimeMs(byte[] row) {
         return readTime(row, VERIFIED_TIME_INDEX);
     }
 
-    static void setVerifiedTimeMs(byte[] row, long timeMs) {
+    public static void setVerifiedTimeMs(byte[] row, long timeMs) {
         writeTime(row, VERIFIED_TIME_INDEX, timeMs);
     }
 
-    /**
-     * Returns the time up to which an export may be outdated although its times are newer than the row's: the newest that
-     * {@link FutureTimes} has lowered, or that of {@link #EVICTION_FENCE_FLAG}.
-     */
-    static long getBackupFenceMs(byte[] row) {
-        return readTime(row, BACKUP_FENCE_INDEX);
+    /** Returns the highest {@code first_sent_at_ms} of the truck's numbered updates, or {@link #NEVER_MS}. */
+    public static long getSendTimeMs(byte[] row) {
+        return readTime(row, SEND_TIME_INDEX);
     }
 
-    static void setBackupFenceMs(byte[] row, long timeMs) {
-        writeTime(row, BACKUP_FENCE_INDEX, timeMs);
+    public static void setSendTimeMs(byte[] row, long timeMs) {
+        writeTime(row, SEND_TIME_INDEX, timeMs);
     }
 
-    /** Returns which times came from an export or were found wrong, with one bit for each index of {@link #getAllTimesMs}. */
-    static int getImportMask(byte[] row) {
-        return Byte.toUnsignedInt(row[row.length - 2]);
-    }
-
-    static void setImportMask(byte[] row, int importMask) {
-        row[row.length - 2] = (byte) importMask;
-    }
-
-    /** Returns the partition's age at the arrival of the fixes. */
-    static long getPositionAgeMs(byte[] row) {
+    /** Returns the partition's age when the fixes were observed, or at their arrival if that is unknown. */
+    public static long getPositionAgeMs(byte[] row) {
         return readTime(row, POSITION_AGE_INDEX);
     }
 
-    static void setPositionAgeMs(byte[] row, long ageMs) {
+    public static void setPositionAgeMs(byte[] row, long ageMs) {
         writeTime(row, POSITION_AGE_INDEX, ageMs);
     }
 
-    /**
-     * Converts the ages of an adopted row from its source's age to {@code ageMs}. The time since the last position
-     * carries over, and the retention of a tombstone starts again.
-     */
-    static void convertAges(byte[] row, long sourceAgeMs, long ageMs, int formatVersion) {
-        for (int index = STORED_AGE_INDEX; index <= POSITION_AGE_INDEX; index++) {
-            if (!isTruck(row) && (index == STORED_AGE_INDEX || formatVersion <= FormatTwo.VERSION)) {
-                writeTime(row, index, ageMs);
-            } else if (readTime(row, index) != UNKNOWN_AGE_MS) {
-                writeTime(row, index, readTime(row, index) - sourceAgeMs + ageMs);
-            }
-        }
-    }
-
     /** Returns the partition's age at the last applied update. */
-    static long getStoredAgeMs(byte[] row) {
+    public static long getStoredAgeMs(byte[] row) {
         return readTime(row, STORED_AGE_INDEX);
     }
 
-    static void setStoredAgeMs(byte[] row, long ageMs) {
+    public static void setStoredAgeMs(byte[] row, long ageMs) {
         writeTime(row, STORED_AGE_INDEX, ageMs);
     }
 

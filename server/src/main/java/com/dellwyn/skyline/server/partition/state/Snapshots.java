@@ -6,11 +6,13 @@ import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -41,35 +43,49 @@ public final class Snapshots {
         };
     }
 
-    /** Returns the state that {@code chunks} hold, or throws IllegalArgumentException if they are malformed. */
+    /** Returns the state that {@code chunks} hold in the current format, or throws IllegalArgumentException. */
     public static PartitionState restoreState(int partition, List<byte[]> chunks) {
+        SnapshotHeader header = parseHeader(partition, chunks);
+        Formats.checkRange("format_version", header.getFormatVersion(), Formats.VERSION, Formats.VERSION);
+        return restoreState(
+                new PartitionState(partition), header, chunks, Formats::checkTruckRows, ByteString::toByteArray);
+    }
+
+    public static SnapshotHeader parseHeader(int partition, List<byte[]> chunks) {
         checkArgument(!chunks.isEmpty(), "snapshot of partition %s has no header", partition);
+        SnapshotHeader header = parseChunk(SnapshotHeader.parser(), chunks.getFirst());
+        Formats.checkVersion("snapshot", header.getFormatVersion());
+        return header;
+    }
+
+    /** Fills and returns the empty {@code state}. The two functions apply to the rows of trucks. */
+    public static PartitionState restoreState(
+            PartitionState state,
+            SnapshotHeader header,
+            List<byte[]> chunks,
+            Consumer<RowList> checker,
+            Function<ByteString, byte[]> decoder) {
+        Iterator<byte[]> rowChunks = chunks.listIterator(1);
+        BitSet freeSlots = BitSet.valueOf(header.getFreeTruckSlots().toByteArray());
+        decodeRows(rowChunks, header.getTruckRowCount(), checker, decoder, freeSlots, state.getTrucks());
+        decodeRows(
+                rowChunks,
+                header.getPointerRowCount(),
+                rows -> Formats.checkRows(rows, 0),
+                ByteString::toByteArray,
+                new BitSet(),
+                state.getPointers());
+        checkArgument(
+                !rowChunks.hasNext(), "snapshot of partition %s has chunks after its last row", state.getPartition());
+        state.restoreFrom(header);
+        return state;
+    }
+
+    private static <T> T parseChunk(Parser<T> parser, byte[] chunk) {
         try {
-            SnapshotHeader header = SnapshotHeader.parseFrom(chunks.getFirst());
-            Formats.checkVersion("snapshot", header.getFormatVersion());
-            PartitionState state = new PartitionState(partition);
-            Iterator<byte[]> rowChunks = chunks.listIterator(1);
-            BitSet freeSlots = BitSet.valueOf(header.getFreeTruckSlots().toByteArray());
-            int version = header.getFormatVersion();
-            decodeRows(
-                    rowChunks,
-                    header.getTruckRowCount(),
-                    Formats.getTrailerBytes(version),
-                    row -> Formats.readRow(row, version),
-                    freeSlots,
-                    state.getTrucks());
-            decodeRows(
-                    rowChunks,
-                    header.getPointerRowCount(),
-                    0,
-                    ByteString::toByteArray,
-                    new BitSet(),
-                    state.getPointers());
-            checkArgument(!rowChunks.hasNext(), "snapshot of partition %s has chunks after its last row", partition);
-            state.restoreFrom(header);
-            return state;
+            return parser.parseFrom(chunk);
         } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalArgumentException("snapshot of partition " + partition + " is malformed", exception);
+            throw new IllegalArgumentException("snapshot chunk of " + chunk.length + " bytes is malformed", exception);
         }
     }
 
@@ -101,15 +117,14 @@ public final class Snapshots {
     private static void decodeRows(
             Iterator<byte[]> chunks,
             int rowCount,
-            int trailerBytes,
+            Consumer<RowList> checker,
             Function<ByteString, byte[]> decoder,
             BitSet freeSlots,
-            RowTable table)
-            throws InvalidProtocolBufferException {
+            RowTable table) {
         int slot = -1;
         while (table.getRowCount() < rowCount && chunks.hasNext()) {
-            RowList rows = RowList.parseFrom(chunks.next());
-            Formats.checkRows(rows, trailerBytes);
+            RowList rows = parseChunk(RowList.parser(), chunks.next());
+            checker.accept(rows);
             for (int index = 0; index < rows.getRowsCount(); index++) {
                 byte[] row = decoder.apply(rows.getRows(index));
                 slot = freeSlots.nextClearBit(slot + 1);

@@ -6,8 +6,6 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.proto.partition.Absence;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
-import com.google.common.primitives.Longs;
-import java.util.Arrays;
 
 /**
  * The update rules for one truck. A row holds only maxima: the newest value of each field, the newest full update and
@@ -16,11 +14,6 @@ import java.util.Arrays;
  * <p>Invariant: every other time in a row is newer than its removal, or is {@link Rows#NEVER_MS}.
  */
 public final class UpdateRules {
-    /** The bits that follow those of the fields in {@link Rows#getImportMask}. */
-    static final int FULL_UPDATE_BIT = 1 << Field.ALL.size();
-
-    private static final int REMOVAL_BIT = FULL_UPDATE_BIT << 1;
-
     private UpdateRules() {}
 
     /** Returns the mask of the fields that {@code update} has. */
@@ -38,120 +31,18 @@ public final class UpdateRules {
         return (getFieldMask(update) & Field.REQUIRED_MASK) == Field.REQUIRED_MASK;
     }
 
-    /**
-     * Returns the row after {@code update}, which is {@code row} itself if nothing changes. The version rises only if the
-     * update is applied. A late removal or full update may change no field and still be recorded, because it decides
-     * what later arrivals do.
-     */
-    static byte[] applyUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
-        if (update.hasTimes()) {
-            return importUpdate(row, update, nowMs, ageMs);
-        }
-        if (update.hasTimeMs()) {
-            byte[] corrected = FutureTimes.correctAndFence(row, update.getTimeMs(), nowMs, ageMs);
-            return updateImportMask(corrected, correctAndMerge(corrected, update, nowMs, ageMs), false);
-        }
-        byte[] next = mergeUpdate(row, update, nowMs, ageMs);
-        if (nowMs > Rows.getNewestTimeMs(row)) {
-            Rows.setFlag(next, Rows.CLOCK_TIME_FLAG, true);
-        }
-        return updateImportMask(row, next, false);
-    }
-
-    private static byte[] importUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
-        byte[] kept = FutureTimes.fencesEarlierImports(update, row) ? dropImports(row, update) : row;
-        byte[] fenced = FutureTimes.fenceBackup(kept, update, nowMs);
-        byte[] next = correctAndMerge(fenced, FutureTimes.demoteOutdatedBackup(update, kept), nowMs, ageMs);
-        if (kept != row) {
-            Rows.setStoredAgeMs(next, ageMs);
-            Rows.setVersion(next, Rows.getVersion(row) + 1);
-        }
-        return updateImportMask(fenced, next, true);
-    }
-
-    /** Returns {@code row} without the imported values and times that the exported {@code update} replaces or removes. */
-    private static byte[] dropImports(byte[] row, FieldUpdate update) {
-        int droppedMask = Rows.getImportMask(row);
-        if (getRemovalTimeMs(update, update.getTimeMs()) == NEVER_MS) {
-            droppedMask &= getFieldMask(update) | (isComplete(update) ? FULL_UPDATE_BIT : 0);
-        }
-        if ((droppedMask & FULL_UPDATE_BIT) == 0 && Rows.getFullUpdateTimeMs(row) != NEVER_MS) {
-            // No required field may be missing, or older than the full update that stays.
-            droppedMask &= ~Field.REQUIRED_MASK;
-        }
-        if (droppedMask == 0) {
-            return row;
-        }
-        byte[] kept = mergeFields(row, update, NEVER_MS, 0, droppedMask & (FULL_UPDATE_BIT - 1));
-        if ((droppedMask & FULL_UPDATE_BIT) != 0) {
-            Rows.setFullUpdateTimeMs(kept, NEVER_MS);
-        }
-        if ((droppedMask & REMOVAL_BIT) != 0) {
-            Rows.setRemovalTimeMs(kept, NEVER_MS);
-            Rows.setFlag(kept, Rows.REMOVAL_EXPIRED_FLAG, false);
-        }
-        Rows.setImportMask(kept, Rows.getImportMask(row) & ~droppedMask);
-        Rows.setFlag(kept, Rows.ABSENT_FLAG, !isExistent(kept));
-        return kept;
-    }
-
-    /** Records the origin of the times in which {@code next} differs from {@code row}, and returns {@code next}. */
-    private static byte[] updateImportMask(byte[] row, byte[] next, boolean isImport) {
-        int importMask = Rows.getImportMask(row);
-        if (next == row || (importMask == 0 && !isImport)) {
-            return next;
-        }
-        long[] previousMs = Rows.getAllTimesMs(row);
-        long[] nextMs = Rows.getAllTimesMs(next);
-        for (int index = 0; index < nextMs.length; index++) {
-            if (nextMs[index] != previousMs[index]) {
-                importMask =
-                        isImport && nextMs[index] != NEVER_MS ? importMask | 1 << index : importMask & ~(1 << index);
-            }
-        }
-        Rows.setImportMask(next, importMask);
-        return next;
-    }
-
-    private static boolean isExistent(byte[] row) {
+    public static boolean isExistent(byte[] row) {
         return Rows.getFullUpdateTimeMs(row) != NEVER_MS
                 || ((Rows.getRemovalTimeMs(row) == NEVER_MS || Rows.hasFlag(row, Rows.REMOVAL_EXPIRED_FLAG))
                         && findMissingFields(row) == 0);
     }
 
-    /** Returns whether {@code update} is of an export that may precede an evicted removal of the truck in {@code row}. */
-    static boolean precedesEvictionFence(byte[] row, FieldUpdate update) {
-        return update.hasTimes()
-                && Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG)
-                && Longs.max(getAllTimesMs(update)) <= Rows.getBackupFenceMs(row);
-    }
-
-    /** {@code next} is the row after {@code update}. */
-    static boolean violatesMustBeNewest(byte[] row, byte[] next, FieldUpdate update) {
-        return update.getMustBeNewest()
-                && Rows.getNewestTimeMs(row) >= update.getTimeMs()
-                && !Arrays.equals(Rows.getAllTimesMs(row), Rows.getAllTimesMs(next));
-    }
-
-    /** The part of {@link #applyUpdate} that format 3 had: it corrects only times that are over 5 minutes ahead. */
-    static byte[] correctAndMerge(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
-        byte[] next;
-        if (update.hasTimes()) {
-            next = mergeUpdate(row, FutureTimes.correctBackup(update, row, nowMs), nowMs, ageMs);
-        } else if (update.hasTimeMs()) {
-            next = mergeUpdate(FutureTimes.correctRow(row, update.getTimeMs(), nowMs, ageMs), update, nowMs, ageMs);
-        } else {
-            return mergeUpdate(row, update, nowMs, ageMs);
-        }
-        if (next != row) {
-            Rows.setVerifiedTimeMs(
-                    next, Math.max(Rows.getVerifiedTimeMs(row), FutureTimes.findVerifiedTimeMs(update, nowMs)));
-        }
-        return next;
-    }
-
-    /** The part of {@link #applyUpdate} that takes every time as it is. */
-    static byte[] mergeUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
+    /**
+     * Returns the row after {@code update}, which is {@code row} itself if nothing changes. Every time is taken as it is. The
+     * version rises only if the update is applied. A late removal or full update may change no field and still be recorded,
+     * because it decides what later arrivals do.
+     */
+    public static byte[] mergeUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
         long timeMs = resolveTimeMs(row, update, nowMs);
         long previousRemovalMs = Rows.getRemovalTimeMs(row);
         long removalMs = Math.max(previousRemovalMs, getRemovalTimeMs(update, timeMs));
@@ -214,12 +105,12 @@ public final class UpdateRules {
                 .build();
     }
 
-    static long resolveTimeMs(byte[] row, FieldUpdate update, long nowMs) {
+    public static long resolveTimeMs(byte[] row, FieldUpdate update, long nowMs) {
         return update.hasTimeMs() ? update.getTimeMs() : Math.max(nowMs, Rows.getNewestTimeMs(row) + 1);
     }
 
     /** Returns the times of an update that has one, in the order of {@link Rows#getAllTimesMs}. */
-    static long[] getAllTimesMs(FieldUpdate update) {
+    public static long[] getAllTimesMs(FieldUpdate update) {
         long[] timesMs = new long[Field.ALL.size() + 2];
         int fieldMask = getFieldMask(update);
         for (Field field : Field.ALL) {
@@ -230,7 +121,7 @@ public final class UpdateRules {
         return timesMs;
     }
 
-    private static long getRemovalTimeMs(FieldUpdate update, long timeMs) {
+    public static long getRemovalTimeMs(FieldUpdate update, long timeMs) {
         if (update.getRemove()) {
             return timeMs;
         }
@@ -272,7 +163,7 @@ public final class UpdateRules {
     }
 
     /** Copies the fields of {@code newerMask} from {@code update}, and clears those of {@code droppedMask}. */
-    private static byte[] mergeFields(byte[] row, FieldUpdate update, long timeMs, int newerMask, int droppedMask) {
+    public static byte[] mergeFields(byte[] row, FieldUpdate update, long timeMs, int newerMask, int droppedMask) {
         int changedMask = newerMask | droppedMask;
         // An update without a field has that field's default, which is also the value of a dropped field.
         FieldUpdate cleared = FieldUpdate.getDefaultInstance();

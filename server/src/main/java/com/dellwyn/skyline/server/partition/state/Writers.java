@@ -45,7 +45,7 @@ public final class Writers {
     private static final int MAX_EXACT_TRUCK_COUNT = 64;
 
     /**
-     * Most handoffs copy a writer that has a filter. Beyond this many of them, those that send {@code first_sent_at_ms}
+     * Most handoffs copy a writer that has a filter. Beyond this many of them, they
      * are evicted after {@link #MIN_RETRY_WINDOW_MS}.
      */
     private static final int MAX_IDLE_BULK_WRITER_COUNT = 256;
@@ -53,11 +53,8 @@ public final class Writers {
     /** Beyond this many, they are evicted at once. */
     private static final int MAX_BULK_WRITER_COUNT = 2_000;
 
-    /**
-     * How far a send time may differ from the clock, which may have stepped since the client learned it. The clock passes
-     * the whole range within a tombstone's retention.
-     */
-    private static final long MAX_SEND_TIME_OFFSET_MS = Directory.TOMBSTONE_RETENTION_MS / 2;
+    /** How far a send time may be ahead of the clock. A client's own wrong time is refused, because it would raise the watermark. */
+    private static final long MAX_SEND_TIME_LEAD_MS = Duration.ofHours(12).toMillis();
 
     private static final int FILTER_BITS_PER_TRUCK = 4;
     private static final long MIN_RETRY_WINDOW_MS = Duration.ofMinutes(1).toMillis();
@@ -134,9 +131,9 @@ public final class Writers {
      * Records the update and returns APPLIED if it is to be executed. Otherwise returns SUPERSEDED, FORGOTTEN or
      * SEND_TIME_REFUSED.
      */
-    Outcome admitUpdate(ByteString truckId, UpdateId id, long nowMs, long ageMs) {
+    Outcome admitUpdate(ByteString truckId, UpdateId id, boolean acceptsSendTime, long ageMs) {
         long truckHash = TruckIds.computeHash(truckId);
-        if (id.hasFirstSentAtMs() && !acceptsSendTime(id.getFirstSentAtMs(), nowMs)) {
+        if (!acceptsSendTime) {
             Writer known = writers.get(id.getWriterId());
             return known != null && id.getNumber() <= known.lastNumbers.getOrDefault(truckHash, -1)
                     ? Outcome.SUPERSEDED
@@ -154,8 +151,8 @@ public final class Writers {
     }
 
     /** Records the truck's updates up to {@code id} as executed, so that an attempt that is still on its way is not. */
-    void cancelUpdates(ByteString truckId, UpdateId id, long nowMs, long ageMs) {
-        if (!id.hasFirstSentAtMs() || acceptsSendTime(id.getFirstSentAtMs(), nowMs)) {
+    void cancelUpdates(ByteString truckId, UpdateId id, boolean acceptsSendTime, long ageMs) {
+        if (acceptsSendTime) {
             Writer writer = advanceWriter(id.getWriterId(), id.getFirstPendingNumber(), ageMs);
             // Also below the floor, because a handoff copies only the writers that know the truck.
             raiseNumber(writer, TruckIds.computeHash(truckId), id.getNumber());
@@ -163,14 +160,12 @@ public final class Writers {
         }
     }
 
-    /** After its tombstone's retention, a truck can be created in a partition to which no handoff brought the watermark. */
-    private boolean acceptsSendTime(long sentAtMs, long nowMs) {
-        return sentAtMs > Math.max(watermarkMs, nowMs - MAX_SEND_TIME_OFFSET_MS)
-                && sentAtMs <= getAcceptedSendTimeMs(nowMs) + MAX_SEND_TIME_OFFSET_MS;
+    public boolean acceptsSendTime(long sentAtMs, long nowMs) {
+        return sentAtMs > watermarkMs && sentAtMs <= getAcceptedSendTimeMs(nowMs) + MAX_SEND_TIME_LEAD_MS;
     }
 
     /** The watermark can be ahead of {@code nowMs} after a clock was corrected. */
-    long getAcceptedSendTimeMs(long nowMs) {
+    public long getAcceptedSendTimeMs(long nowMs) {
         return Math.max(nowMs, watermarkMs + 1);
     }
 
@@ -178,7 +173,15 @@ public final class Writers {
         return watermarkMs;
     }
 
-    void raiseWatermark(long sentAtMs) {
+    /** Returns a bound on the {@code first_sent_at_ms} of every executed update of the partition's trucks. */
+    long getNewestSendTimeMs() {
+        return writers.values().stream()
+                .mapToLong(writer -> writer.newestSentAtMs)
+                .reduce(watermarkMs, Math::max);
+    }
+
+    /** Refuses every attempt that was first sent up to {@code sentAtMs}. */
+    public void raiseWatermark(long sentAtMs) {
         watermarkMs = Math.max(watermarkMs, sentAtMs);
     }
 
@@ -245,6 +248,7 @@ public final class Writers {
         numberCount = 0;
         for (Writer writer : listNewestFirst()) {
             long idleMs = ageMs - writer.lastUseAgeMs;
+            // Only an entry of an earlier format can lack a send time.
             boolean exceedsBulkLimit = writer.truckFilter != 0
                     && writer.newestSentAtMs != 0
                     && ++bulkWriterCount

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.model.Sequences;
+import com.dellwyn.skyline.server.partition.migration.Migration;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
 import java.time.Duration;
@@ -20,7 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RestartsTest {
     private static final long BASE = 300_000_000_000L;
 
-    private PartitionState state = new PartitionState(0);
+    private PartitionState state = Migration.createState(0);
     private long index;
     private long base = BASE;
     private int formatVersion = Formats.VERSION;
@@ -38,7 +39,7 @@ class RestartsTest {
                 var _ = appendUpdate();
             }
             long abandonedSequence = state.getSequence();
-            state = Snapshots.restoreState(0, copy);
+            state = Migration.restoreState(0, copy);
             index = 1;
 
             restartAfter(Duration.ofSeconds(2), 0);
@@ -82,7 +83,7 @@ class RestartsTest {
         restartAfter(Duration.ofDays(downtimeDays), incarnation);
         long recoveredCursor = appendUpdate();
         restartAfter(Duration.ofSeconds(2), incarnation);
-        state = Snapshots.restoreState(0, Snapshots.captureState(state).get());
+        state = Migration.restoreState(0, Snapshots.captureState(state).get());
 
         assertThat(List.of(7L, BASE / 3 + 7, 2 * BASE + 7))
                 .allMatch(cursor -> state.getRestarts().findGap(cursor).isPresent());
@@ -107,7 +108,7 @@ class RestartsTest {
     void eachRecoveryOfAnEmptyLogContinuesAboveTheLostOne() {
         for (int round = 0; round < 3; round++) {
             long lostSequence = appendUpdate();
-            state = new PartitionState(0);
+            state = Migration.createState(0);
             index = 0;
 
             restartAfter(Duration.ofSeconds(2), 1);
@@ -139,14 +140,14 @@ class RestartsTest {
         assertThat(state.getRestarts().findGap(oldCursor)).isEmpty();
         assertThat(state.getRestarts().findGap(oldCursor + 50)).isPresent();
 
-        state = Snapshots.restoreState(0, copy);
+        state = Migration.restoreState(0, copy);
         index = 1;
         restartAfter(Duration.ofSeconds(2), 0);
         assertThat(state.getRestarts().findGap(cursor)).isPresent();
         assertThat(Sequences.isForeign(cursor, appendUpdate())).isFalse();
 
         clusterId = "second";
-        state = Snapshots.restoreState(0, copy);
+        state = Migration.restoreState(0, copy);
         index = 1;
         restartAfter(Duration.ZERO, 0);
         assertThat(Sequences.isForeign(cursor, appendUpdate())).isTrue();
@@ -160,7 +161,7 @@ class RestartsTest {
         List<byte[]> equallyLongLog = Snapshots.captureState(state).get();
 
         clusterId = "second";
-        state = Snapshots.restoreState(0, equallyLongLog);
+        state = Migration.restoreState(0, equallyLongLog);
         restartAfter(Duration.ZERO, 0);
 
         assertThat(Sequences.isForeign(foreignCursor, appendUpdate())
@@ -193,7 +194,7 @@ class RestartsTest {
         for (int round = 0; round < 200; round++) {
             copiesWithIndex.add(Map.entry(index, Snapshots.captureState(state).get()));
             Map.Entry<Long, List<byte[]>> copy = copiesWithIndex.get(random.nextInt(copiesWithIndex.size()));
-            state = Snapshots.restoreState(0, copy.getValue());
+            state = Migration.restoreState(0, copy.getValue());
             index = copy.getKey();
             restartAfter(Duration.ofMillis(2_000 + random.nextLong(maxStepMs)), 0);
 
@@ -209,12 +210,12 @@ class RestartsTest {
         nowMs += Duration.ofMinutes(1).toMillis();
         var _ = appendUpdate();
         List<byte[]> laterCopy = Snapshots.captureState(state).get();
-        state = Snapshots.restoreState(0, earlierCopy);
+        state = Migration.restoreState(0, earlierCopy);
         index = 1;
         restartAfter(Duration.ofSeconds(2), 0);
         long abandonedSequence = appendUpdate();
 
-        state = Snapshots.restoreState(0, laterCopy);
+        state = Migration.restoreState(0, laterCopy);
         index = 2;
         restartAfter(Duration.ofSeconds(2), incarnation);
 

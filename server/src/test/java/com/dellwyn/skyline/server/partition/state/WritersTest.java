@@ -29,7 +29,7 @@ class WritersTest {
     @Test
     void handoffSelectsWritersWhoseNumbersExceedThePartitionsLimit() {
         for (int truckIndex = 0; truckIndex < 60_000; truckIndex++) {
-            writers.admitUpdate(ByteString.copyFromUtf8("T" + truckIndex), createUpdateId(truckIndex), 0, 0);
+            writers.admitUpdate(ByteString.copyFromUtf8("T" + truckIndex), createUpdateId(truckIndex), true, 0);
         }
         writers.pruneIfDue(0, 122_000);
 
@@ -39,7 +39,7 @@ class WritersTest {
             target.mergeStates(writers.copyForTrucks(List.of(truckId), 122_000), 0);
 
             assertThat(target.getByteCount()).isLessThan(writers.getByteCount() / 100);
-            assertThat(target.admitUpdate(truckId, createUpdateId(truckIndex), 0, 0))
+            assertThat(target.admitUpdate(truckId, createUpdateId(truckIndex), true, 0))
                     .isNotEqualTo(Outcome.APPLIED);
         }
     }
@@ -56,7 +56,7 @@ class WritersTest {
         return writers.admitUpdate(
                 ByteString.copyFromUtf8("T" + number),
                 UpdateId.newBuilder().setNumber(number).build(),
-                0,
+                true,
                 ageMs);
     }
 }

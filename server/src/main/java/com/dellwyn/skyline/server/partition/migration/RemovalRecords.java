@@ -1,5 +1,7 @@
-package com.dellwyn.skyline.server.partition.state;
+package com.dellwyn.skyline.server.partition.migration;
 
+import com.dellwyn.skyline.server.partition.state.Formats;
+import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.ExpiredRemoval;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;

@@ -1,5 +1,11 @@
-package com.dellwyn.skyline.server.partition.state;
+package com.dellwyn.skyline.server.partition.migration;
 
+import static com.dellwyn.skyline.server.partition.state.ClockRules.MAX_CLOCK_ERROR_MS;
+
+import com.dellwyn.skyline.server.partition.state.Field;
+import com.dellwyn.skyline.server.partition.state.FutureTimes;
+import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.google.common.primitives.Longs;
 import java.util.stream.IntStream;
@@ -15,20 +21,20 @@ final class WrongTimeMarks {
 
     private WrongTimeMarks() {}
 
-    /** Returns the row after {@code update} under the current rules, which is {@code row} itself if nothing changes. */
+    /** Returns the row after {@code update} in formats 5 and 6, which is {@code row} itself if nothing changes. */
     static byte[] applyUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
         byte[] marked = markWrongTimes(row, nowMs, ageMs);
         if (!update.hasTimes()) {
-            return separateFences(marked, UpdateRules.applyUpdate(marked, update, nowMs, ageMs));
+            return separateFences(marked, FormatFour.applyUpdate(marked, update, nowMs, ageMs));
         }
-        if ((Rows.getImportMask(marked) & ~Rows.getImportMask(row)) == 0) {
+        if ((LegacyRows.getImportMask(marked) & ~LegacyRows.getImportMask(row)) == 0) {
             // All of the wrong times are imported, and no live update has followed them.
             marked = row;
         }
         // The times of live updates must be correct before they are compared with those of an export.
         return importUpdate(
                 hasUnmarkedWrongTime(marked, nowMs, ageMs)
-                        ? separateFences(marked, FutureTimes.correctAndFence(marked, nowMs + 1, nowMs, ageMs))
+                        ? separateFences(marked, BackupFences.correctAndFence(marked, nowMs + 1, nowMs, ageMs))
                         : marked,
                 update,
                 nowMs,
@@ -37,42 +43,41 @@ final class WrongTimeMarks {
 
     /** Returns {@code corrected}, whose fence is then that of {@code row} or further from it than the tolerance. */
     private static byte[] separateFences(byte[] row, byte[] corrected) {
-        long previousMs = Rows.getBackupFenceMs(row);
-        long fenceMs = Rows.getBackupFenceMs(corrected);
+        long previousMs = LegacyRows.getBackupFenceMs(row);
+        long fenceMs = LegacyRows.getBackupFenceMs(corrected);
         if (fenceMs != previousMs && fenceMs <= previousMs + FENCE_TOLERANCE_MS) {
-            Rows.setBackupFenceMs(corrected, Math.min(previousMs + FENCE_TOLERANCE_MS + 1, Rows.MAX_TIME_MS));
+            LegacyRows.setBackupFenceMs(corrected, Math.min(previousMs + FENCE_TOLERANCE_MS + 1, Rows.MAX_TIME_MS));
         }
         return corrected;
     }
 
     private static byte[] importUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
-        long fenceMs = Rows.getBackupFenceMs(row);
+        long fenceMs = LegacyRows.getBackupFenceMs(row);
         long loweredMs = update.getTimes().getLoweredMs();
-        if (!Rows.hasFlag(row, Rows.WRONG_TIMES_MARKED_FLAG)
+        if (!Rows.hasFlag(row, LegacyRows.WRONG_TIMES_MARKED_FLAG)
                 || loweredMs == 0
                 || loweredMs < Math.max(fenceMs - FENCE_TOLERANCE_MS, findNewestMarkedMs(row))) {
-            return UpdateRules.applyUpdate(row, boundOutdatedBackup(update, row), nowMs, ageMs);
+            return FormatFour.applyUpdate(row, boundOutdatedBackup(update, row), nowMs, ageMs);
         }
         byte[] prepared = row.clone();
-        Rows.setFlag(prepared, Rows.WRONG_TIMES_MARKED_FLAG, false);
+        Rows.setFlag(prepared, LegacyRows.WRONG_TIMES_MARKED_FLAG, false);
         Rows.setFlag(prepared, Rows.CLOCK_TIME_FLAG, true);
         if (loweredMs <= fenceMs) {
             // The row's own correction has set its fence. Below the export's, the marked values give way.
-            Rows.setBackupFenceMs(prepared, hasMarkedTimes(update, row) ? loweredMs : loweredMs - 1);
+            LegacyRows.setBackupFenceMs(prepared, hasMarkedTimes(update, row) ? loweredMs : loweredMs - 1);
         }
         long[] timesMs = UpdateRules.getAllTimesMs(update);
         if (Rows.getFullUpdateTimeMs(row) <= Math.max(timesMs[Field.ALL.size()], timesMs[Field.ALL.size() + 1])) {
             // The export replaces this full update in any case. While it stays, so do the required fields.
-            Rows.setImportMask(prepared, Rows.getImportMask(row) | UpdateRules.FULL_UPDATE_BIT);
+            LegacyRows.setImportMask(prepared, LegacyRows.getImportMask(row) | LegacyRows.FULL_UPDATE_BIT);
         }
-        byte[] next = UpdateRules.applyUpdate(prepared, update, nowMs, ageMs);
+        byte[] next = FormatFour.applyUpdate(prepared, update, nowMs, ageMs);
         return next == prepared ? row : next;
     }
 
     private static boolean hasUnmarkedWrongTime(byte[] row, long nowMs, long ageMs) {
-        return Rows.hasFlag(row, Rows.WRONG_TIMES_MARKED_FLAG)
-                && (findTimesAbove(row, FutureTimes.computeCorrectBoundMs(row, nowMs, ageMs))
-                                & ~Rows.getImportMask(row))
+        return Rows.hasFlag(row, LegacyRows.WRONG_TIMES_MARKED_FLAG)
+                && (findTimesAbove(row, computeCorrectBoundMs(row, nowMs, ageMs)) & ~LegacyRows.getImportMask(row))
                         != 0;
     }
 
@@ -87,8 +92,8 @@ final class WrongTimeMarks {
 
     /** An export from before the row's correction may have times slightly above the fence. */
     private static FieldUpdate boundOutdatedBackup(FieldUpdate update, byte[] row) {
-        long excessMs = Longs.max(UpdateRules.getAllTimesMs(update)) - Rows.getBackupFenceMs(row);
-        boolean hasFence = Rows.getBackupFenceMs(row) > 0 && !Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG);
+        long excessMs = Longs.max(UpdateRules.getAllTimesMs(update)) - LegacyRows.getBackupFenceMs(row);
+        boolean hasFence = LegacyRows.getBackupFenceMs(row) > 0 && !Rows.hasFlag(row, LegacyRows.EVICTION_FENCE_FLAG);
         return hasFence && excessMs > 0 && excessMs <= FENCE_TOLERANCE_MS
                 ? update.toBuilder()
                         .setTimes(update.getTimes().toBuilder().setUpperBoundMs(0))
@@ -99,19 +104,21 @@ final class WrongTimeMarks {
     private static byte[] markWrongTimes(byte[] row, long nowMs, long ageMs) {
         // Until the clock assigns a time again, every unmarked wrong time is that of a live update: the newest plus 1
         // ms.
-        boolean isMarked = Rows.hasFlag(row, Rows.WRONG_TIMES_MARKED_FLAG) && !Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG);
-        if (isMarked || !FutureTimes.hasWrongTime(row, nowMs, ageMs)) {
+        boolean isMarked =
+                Rows.hasFlag(row, LegacyRows.WRONG_TIMES_MARKED_FLAG) && !Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG);
+        if (isMarked || !hasWrongTime(row, nowMs, ageMs)) {
             return row;
         }
-        long fenceMs = Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG) ? Rows.NEVER_MS : Rows.getBackupFenceMs(row);
-        int wrongMask = findTimesAbove(row, Math.max(FutureTimes.computeCorrectBoundMs(row, nowMs, ageMs), fenceMs));
+        long fenceMs =
+                Rows.hasFlag(row, LegacyRows.EVICTION_FENCE_FLAG) ? Rows.NEVER_MS : LegacyRows.getBackupFenceMs(row);
+        int wrongMask = findTimesAbove(row, Math.max(computeCorrectBoundMs(row, nowMs, ageMs), fenceMs));
         if (wrongMask == 0) {
             return row;
         }
         byte[] marked = row.clone();
         // What was imported under the present fence is correct, and no export with that fence may replace it.
-        Rows.setImportMask(marked, wrongMask | (fenceMs == Rows.NEVER_MS ? Rows.getImportMask(row) : 0));
-        Rows.setFlag(marked, Rows.WRONG_TIMES_MARKED_FLAG, true);
+        LegacyRows.setImportMask(marked, wrongMask | (fenceMs == Rows.NEVER_MS ? LegacyRows.getImportMask(row) : 0));
+        Rows.setFlag(marked, LegacyRows.WRONG_TIMES_MARKED_FLAG, true);
         Rows.setFlag(marked, Rows.CLOCK_TIME_FLAG, false);
         return marked;
     }
@@ -129,6 +136,19 @@ final class WrongTimeMarks {
     }
 
     private static IntStream streamMarkedIndices(byte[] row) {
-        return IntStream.range(0, Byte.SIZE).filter(index -> (Rows.getImportMask(row) & 1 << index) != 0);
+        return IntStream.range(0, Byte.SIZE).filter(index -> (LegacyRows.getImportMask(row) & 1 << index) != 0);
+    }
+
+    /** Returns whether {@link BackupFences#correctAndFence} may find a time of {@code row} wrong, or might have until the clock passed it. */
+    private static boolean hasWrongTime(byte[] row, long nowMs, long ageMs) {
+        long newestMs = Rows.getNewestTimeMs(row);
+        return FutureTimes.isWrong(newestMs, row, nowMs)
+                || (LegacyRows.mayHaveClockTime(row) && newestMs > computeCorrectBoundMs(row, nowMs, ageMs));
+    }
+
+    /** Returns the newest time that a client or a correct clock can have given {@code row}. */
+    private static long computeCorrectBoundMs(byte[] row, long nowMs, long ageMs) {
+        return Math.max(FutureTimes.computeLastUpdateMs(row, nowMs, ageMs), Rows.getVerifiedTimeMs(row))
+                + MAX_CLOCK_ERROR_MS;
     }
 }

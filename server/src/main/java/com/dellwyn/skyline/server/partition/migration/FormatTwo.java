@@ -1,7 +1,10 @@
-package com.dellwyn.skyline.server.partition.state;
+package com.dellwyn.skyline.server.partition.migration;
 
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.model.Equipment;
+import com.dellwyn.skyline.server.partition.state.Field;
+import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -10,7 +13,7 @@ import java.util.Arrays;
 final class FormatTwo {
     static final int VERSION = 2;
 
-    /** The current trailer up to the stored age, and then the flags. */
+    /** The trailer of format 4 up to the stored age, and then the flags. */
     static final int TRAILER_BYTES = 57;
 
     private FormatTwo() {}
@@ -39,7 +42,7 @@ final class FormatTwo {
     static byte[] completeRow(byte[] row) {
         Rows.setPositionAgeMs(row, Rows.getStoredAgeMs(row));
         Rows.setVerifiedTimeMs(row, Rows.NEVER_MS);
-        Rows.setBackupFenceMs(row, Rows.NEVER_MS);
+        LegacyRows.setBackupFenceMs(row, Rows.NEVER_MS);
         String name = TruckRecord.getEquipment(row);
         Rows.setFlag(
                 row,

@@ -1,5 +1,6 @@
-package com.dellwyn.skyline.server.partition.state;
+package com.dellwyn.skyline.server.partition.migration;
 
+import com.dellwyn.skyline.server.partition.state.Writers;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.SendTimeState;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
@@ -7,13 +8,13 @@ import com.dellwyn.skyline.server.proto.partition.UpdateId;
 import com.dellwyn.skyline.server.proto.partition.WriterState;
 
 /**
- * Makes the refusal of old attempts independent of the clock, from format 5 on, so that a retry survives a step of it.
+ * Makes the refusal of old attempts independent of the clock, in formats 5 and 6, so that a retry survives a step of it.
  *
  * <p>Invariant: a tombstone's retention after a partition has executed or adopted an update, the watermark of its {@link
  * Writers} is at least that {@code first_sent_at_ms}. A directory's grants carry the watermark to the truck's next owner.
  */
 final class SendTimes {
-    private static final long PERIOD_MS = Directory.TOMBSTONE_RETENTION_MS / 2;
+    private static final long PERIOD_MS = ExpiredRemovals.TOMBSTONE_RETENTION_MS / 2;
 
     private final Writers writers;
     private final SendTimeState.Builder state = SendTimeState.newBuilder();
@@ -44,19 +45,22 @@ final class SendTimes {
         }
     }
 
-    /**
-     * Records the attempt, and returns the clock with which {@link Writers} compares its send time: the closest time that the
-     * partition's clock may have shown. A client's own wrong time stays refused, because it would raise the watermark.
-     */
-    long admitSendTime(UpdateId id, Command command) {
-        if (command.getFormatVersion() <= FormatFour.VERSION) {
-            return command.getTimeMs();
+    /** Records the attempt, and returns whether its send time is accepted. An attempt without one always is. */
+    boolean admitSendTime(UpdateId id, Command command) {
+        long sentAtMs = id.getFirstSentAtMs();
+        long clockMs = command.getTimeMs();
+        if (command.getFormatVersion() > FormatFour.VERSION) {
+            // The closest time that the partition's clock may have shown.
+            clockMs = Math.min(Math.max(0, sentAtMs), state.getHighestClockMs());
+            if (sentAtMs <= writers.getAcceptedSendTimeMs(clockMs) + PERIOD_MS) {
+                recordSendTime(sentAtMs);
+            }
         }
-        long clockMs = Math.min(Math.max(0, id.getFirstSentAtMs()), state.getHighestClockMs());
-        if (id.getFirstSentAtMs() <= writers.getAcceptedSendTimeMs(clockMs) + PERIOD_MS) {
-            recordSendTime(id.getFirstSentAtMs());
-        }
-        return clockMs;
+        return !id.hasFirstSentAtMs() || (sentAtMs > clockMs - PERIOD_MS && writers.acceptsSendTime(sentAtMs, clockMs));
+    }
+
+    long getHighestClockMs() {
+        return state.getHighestClockMs();
     }
 
     void saveTo(SnapshotHeader.Builder header) {

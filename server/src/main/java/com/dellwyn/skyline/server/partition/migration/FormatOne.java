@@ -1,8 +1,11 @@
-package com.dellwyn.skyline.server.partition.state;
+package com.dellwyn.skyline.server.partition.migration;
 
 import static com.dellwyn.skyline.server.partition.state.Rows.NEVER_MS;
 
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.server.partition.state.Field;
+import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -86,7 +89,7 @@ final class FormatOne {
         }
         Rows.setFullUpdateTimeMs(row, oldestMs);
         Rows.setRemovalTimeMs(row, NEVER_MS);
-        Rows.setStoredAgeMs(row, Rows.UNKNOWN_AGE_MS);
+        Rows.setStoredAgeMs(row, LegacyRows.UNKNOWN_AGE_MS);
         Rows.setFlags(row, 0);
         return FormatTwo.completeRow(row);
     }

@@ -1,18 +1,23 @@
-package com.dellwyn.skyline.server.partition.state;
+package com.dellwyn.skyline.server.partition.migration;
 
 import static com.dellwyn.skyline.server.partition.state.Rows.NEVER_MS;
 
+import com.dellwyn.skyline.server.partition.state.CurrentRules;
+import com.dellwyn.skyline.server.partition.state.Directory;
+import com.dellwyn.skyline.server.partition.state.HashedRemovals;
+import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.partition.DirectoryState;
 import com.dellwyn.skyline.server.proto.partition.ExpiredRemoval;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /**
  * The newest time and the backup fence of each truck whose tombstone this directory has deleted. Grants carry them to the truck's next
@@ -20,6 +25,9 @@ import java.util.function.Predicate;
  * captured and snapshotted without a copy. Formats 4 and 5 evicted the oldest times instead, and one bound remains of them.
  */
 final class ExpiredRemovals {
+    /** The time, on the partition's age, for which formats 1 to 6 kept the row of an absent truck. */
+    static final long TOMBSTONE_RETENTION_MS = Duration.ofHours(24).toMillis();
+
     /** Fits a hash table of 512 KiB. */
     private static final int MAX_TRUCK_COUNT = 24_000;
 
@@ -49,8 +57,8 @@ final class ExpiredRemovals {
         byte[] row = Rows.createEmptyRow(Rows.getId(tombstone), Rows.getVersion(tombstone));
         Rows.setRemovalTimeMs(row, getExpiredRemovalMs(tombstone));
         Rows.setFlag(row, Rows.REMOVAL_EXPIRED_FLAG, true);
-        Rows.setBackupFenceMs(row, Rows.getBackupFenceMs(tombstone));
-        Rows.setFlag(row, Rows.EVICTION_FENCE_FLAG, Rows.hasFlag(tombstone, Rows.EVICTION_FENCE_FLAG));
+        LegacyRows.setBackupFenceMs(row, LegacyRows.getBackupFenceMs(tombstone));
+        Rows.setFlag(row, LegacyRows.EVICTION_FENCE_FLAG, Rows.hasFlag(tombstone, LegacyRows.EVICTION_FENCE_FLAG));
         Rows.setStoredAgeMs(row, Rows.getStoredAgeMs(tombstone));
         Rows.setPositionAgeMs(row, OVERFLOW_AGE_MS);
         return row;
@@ -69,14 +77,15 @@ final class ExpiredRemovals {
     }
 
     void recordTombstone(byte[] row, int formatVersion) {
-        boolean hasFence = Rows.getBackupFenceMs(row) != NEVER_MS && !Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG);
+        boolean hasFence =
+                LegacyRows.getBackupFenceMs(row) != NEVER_MS && !Rows.hasFlag(row, LegacyRows.EVICTION_FENCE_FLAG);
         if (Rows.getRemovalTimeMs(row) == NEVER_MS && !hasFence) {
             return;
         }
         long hash = TruckIds.computeHash(Rows.getId(row));
         timesMsByHash.mergeLong(hash, getExpiredRemovalMs(row), Math::max);
         if (hasFence) {
-            fencesMsByHash.mergeLong(hash, Rows.getBackupFenceMs(row), Math::max);
+            fencesMsByHash.mergeLong(hash, LegacyRows.getBackupFenceMs(row), Math::max);
         }
         if (formatVersion <= FormatFive.VERSION && timesMsByHash.size() > MAX_TRUCK_COUNT) {
             long[] boundsMs = timesMsByHash
@@ -112,18 +121,7 @@ final class ExpiredRemovals {
         return timesMsByHash.getOrDefault(TruckIds.computeHash(id), NEVER_MS) != NEVER_MS;
     }
 
-    /** Returns a row with only the removal for each id that passes {@code filter}. The list is immutable and thread-safe. */
-    List<byte[]> captureRows(Predicate<ByteString> filter) {
-        return Lists.transform(records.selectRecords(filter.and(this::hasRemoval)), removal -> {
-            Grant.Builder grant = Grant.newBuilder().setExpiredRemovalMs(removal.getTimeMs());
-            if (removal.hasBackupFenceMs()) {
-                grant.setBackupFenceMs(removal.getBackupFenceMs());
-            }
-            return createFirstRow(removal.getTruckId(), grant.build(), 0);
-        });
-    }
-
-    /** Returns whether {@code update} is the export of one of {@link #captureRows}. */
+    /** Returns whether {@code update} is the export of an expired removal. */
     static boolean isExpiredRemoval(FieldUpdate update) {
         return update.getRemove() && update.getTimes().getRemovalExpired() && UpdateRules.getFieldMask(update) == 0;
     }
@@ -147,22 +145,29 @@ final class ExpiredRemovals {
 
     /** Returns the row of a truck that has had no update under {@code grant}. */
     static byte[] createFirstRow(ByteString id, Grant grant, long ageMs) {
-        byte[] row = Rows.createEmptyRow(id, grant.getVersionFloor());
-        if (grant.hasExpiredRemovalMs()) {
-            Rows.setRemovalTimeMs(row, grant.getExpiredRemovalMs());
-            Rows.setFlag(row, Rows.REMOVAL_EXPIRED_FLAG, true);
-            // FutureTimes lowers a wrong time to this age, which must not precede the removal. It is negative in a
-            // partition that is younger than the retention, and only differences of ages are used.
-            Rows.setStoredAgeMs(row, ageMs - Directory.TOMBSTONE_RETENTION_MS);
-        }
+        byte[] row = CurrentRules.createGrantedRow(id, grant, ageMs);
         if (grant.hasBackupFenceMs()) {
-            Rows.setBackupFenceMs(row, grant.getBackupFenceMs());
+            LegacyRows.setBackupFenceMs(row, grant.getBackupFenceMs());
         }
         if (grant.hasEvictedRemovalMs()) {
-            Rows.setBackupFenceMs(row, grant.getEvictedRemovalMs());
-            Rows.setFlag(row, Rows.EVICTION_FENCE_FLAG, true);
+            LegacyRows.setBackupFenceMs(row, grant.getEvictedRemovalMs());
+            Rows.setFlag(row, LegacyRows.EVICTION_FENCE_FLAG, true);
         }
         return row;
+    }
+
+    /**
+     * Gives each removal whose truck has no row one in {@code directory}. Returns the times of those that format 4 stored
+     * without an id, by its hash.
+     */
+    Long2LongMap convertToRows(Directory directory, long ageMs) {
+        Long2LongMap remainingMsByHash = new Long2LongOpenHashMap(timesMsByHash);
+        remainingMsByHash.values().removeIf((long timeMs) -> timeMs == NEVER_MS);
+        for (ExpiredRemoval removal : records.selectRecords(this::hasRemoval)) {
+            directory.storeRemoval(removal.getTruckId(), removal.getTimeMs(), ageMs);
+            remainingMsByHash.remove(TruckIds.computeHash(removal.getTruckId()));
+        }
+        return remainingMsByHash;
     }
 
     long getByteCount() {
@@ -170,11 +175,7 @@ final class ExpiredRemovals {
     }
 
     void saveTo(DirectoryState.Builder state) {
-        long[] hashes = timesMsByHash.keySet().toLongArray();
-        Arrays.sort(hashes);
-        for (long hash : hashes) {
-            state.addRemovedTruckHashes(hash).addRemovalTimesMs(timesMsByHash.get(hash));
-        }
+        HashedRemovals.saveTimes(timesMsByHash, state);
         state.putAllBackupFencesMs(new TreeMap<>(fencesMsByHash)).setRemovalRecords(records.copyBytes());
         if (evictedMs != NEVER_MS) {
             state.setEvictedRemovalMs(evictedMs);
@@ -182,11 +183,7 @@ final class ExpiredRemovals {
     }
 
     void restoreFrom(DirectoryState state) {
-        int truckCount = state.getRemovedTruckHashesCount();
-        Formats.checkRange("removal_times_ms count", state.getRemovalTimesMsCount(), truckCount, truckCount);
-        for (int index = 0; index < truckCount; index++) {
-            timesMsByHash.put(state.getRemovedTruckHashes(index), state.getRemovalTimesMs(index));
-        }
+        timesMsByHash.putAll(HashedRemovals.readTimes(state));
         fencesMsByHash.putAll(state.getBackupFencesMsMap());
         records = RemovalRecords.parseRecords(state.getRemovalRecords());
         evictedMs = state.hasEvictedRemovalMs() ? state.getEvictedRemovalMs() : NEVER_MS;

@@ -1,0 +1,17 @@
+package com.dellwyn.skyline.server.partition.handoff;
+
+import com.dellwyn.skyline.server.proto.ControlPolicy;
+import java.time.Duration;
+
+/**
+ * When a leader expires positions, and frees the rows of removed and incomplete trucks. Zero means never.
+ *
+ * @param tombstoneRetention counted from a row's last applied update
+ */
+public record RowLifetimes(Duration positionTtl, Duration tombstoneRetention) {
+    public static RowLifetimes fromPolicy(ControlPolicy policy) {
+        return new RowLifetimes(
+                Duration.ofSeconds(policy.getPositionTtlSeconds()),
+                Duration.ofSeconds(policy.getTombstoneRetentionSeconds()));
+    }
+}
