@@ -9,9 +9,11 @@ import com.dellwyn.skyline.bench.measure.Measurement;
 import com.dellwyn.skyline.bench.measure.Timeline;
 import com.dellwyn.skyline.bench.transport.Transport;
 import com.dellwyn.skyline.bench.verify.FleetHistory;
+import com.dellwyn.skyline.bench.workload.Delivery;
 import com.dellwyn.skyline.bench.workload.FleetGenerator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,7 @@ final class UpdateLoad {
     /** Creates every truck as fast as the cluster accepts them. */
     void loadFleet() {
         for (int i = 0; i < generator.getTruckCount() && events.getCount(Figure.UPDATES_FAILED) == 0; i++) {
-            submitUpdate(generator.createFullUpdate(i), _ -> {});
+            submitUpdate(generator.createFullUpdate(i), history, _ -> {});
         }
         awaitResults();
         if (events.getCount(Figure.UPDATES_FAILED) > 0) {
@@ -51,11 +53,15 @@ final class UpdateLoad {
     }
 
     void startStream(Scheduler scheduler, Timeline timeline) {
+        long startEpochMs = System.currentTimeMillis()
+                + TimeUnit.NANOSECONDS.toMillis(timeline.getLoadStartNanos() - System.nanoTime());
         scheduler.startStream("updates", generator::getNextUpdateSeconds, scheduledNanos -> {
             lastScheduledNanos = scheduledNanos;
             Measurement window = timeline.selectWindow(scheduledNanos);
             EndToEndTracker.PendingUpdate pending = window.onUpdateScheduled(scheduledNanos);
-            submitUpdate(generator.createNextUpdate(), result -> {
+            Delivery delivery = generator.createNextDelivery(startEpochMs);
+            // The oracle does not get an obsolete update, so a server that applies one gives wrong answers.
+            submitUpdate(delivery.update(), delivery.isObsolete() ? null : history, result -> {
                 timeline.recordLatency(Latency.ACK, scheduledNanos);
                 if (!result.hasError()) {
                     timeline.selectWindow(System.nanoTime())
@@ -92,11 +98,11 @@ final class UpdateLoad {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The transport's future never completes exceptionally.
-    private void submitUpdate(Update update, Consumer<UpdateResult> resultConsumer) {
+    private void submitUpdate(Update update, @Nullable FleetHistory recipient, Consumer<UpdateResult> resultConsumer) {
         capacity.acquireUninterruptibly();
         var recordedResult = new CompletableFuture<UpdateResult>();
-        if (history != null) {
-            history.onUpdateSubmitted(update, recordedResult);
+        if (recipient != null) {
+            recipient.onUpdateSubmitted(update, recordedResult);
         }
         transport.submitUpdate(update).thenAccept(result -> {
             try {

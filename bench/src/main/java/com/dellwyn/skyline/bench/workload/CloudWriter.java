@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 /** Adds the fixes of one cloud to an update. */
 final class CloudWriter {
     private static final double MAX_DIAMETER_METERS = 10_000;
+    private static final double GPS_ERROR_METERS = 10;
     private static final double YARD_RADIUS_METERS = 150;
     private static final int YARD_FIX_COUNT = 8;
     private static final int MAX_PARKED_FIX_COUNT = 4;
@@ -15,9 +16,7 @@ final class CloudWriter {
     private CloudWriter() {}
 
     static void writeCloud(Position center, Clouds clouds, SplittableRandom random, Update.Builder update) {
-        int fixCount = clouds.minFixCount() == clouds.maxFixCount()
-                ? clouds.minFixCount()
-                : random.nextInt(clouds.minFixCount(), clouds.maxFixCount() + 1);
+        int fixCount = drawFixCount(clouds, random);
         double diameter = clouds.diameterMeters().drawUniform(random);
         if (clouds.tailSigma() > 0) {
             diameter = Math.min(MAX_DIAMETER_METERS, diameter * Math.exp(random.nextGaussian(0, clouds.tailSigma())));
@@ -26,6 +25,28 @@ final class CloudWriter {
             writeFix(center.drawWithin(diameter / 2, random), random, update);
         }
         drawStray(center, clouds, random, update);
+    }
+
+    /** Adds the last positions of a truck on a road: evenly spaced over {@code lengthMeters}, each with a GPS error. */
+    static void writeTrail(
+            RoadNetwork.Route route,
+            double seconds,
+            double lengthMeters,
+            Clouds clouds,
+            SplittableRandom random,
+            Update.Builder update) {
+        int fixCount = drawFixCount(clouds, random);
+        for (int i = 0; i < fixCount; i++) {
+            Position position = route.getPosition(seconds, lengthMeters * i / Math.max(1, fixCount - 1));
+            writeFix(position.drawWithin(GPS_ERROR_METERS, random), random, update);
+        }
+        drawStray(route.getPosition(seconds, 0), clouds, random, update);
+    }
+
+    private static int drawFixCount(Clouds clouds, SplittableRandom random) {
+        return clouds.minFixCount() == clouds.maxFixCount()
+                ? clouds.minFixCount()
+                : random.nextInt(clouds.minFixCount(), clouds.maxFixCount() + 1);
     }
 
     /** Adds a subset of the shared fixes of {@code yard}. Equal arguments give equal fixes and weights. */
@@ -53,8 +74,8 @@ final class CloudWriter {
 
     static void writeFix(Position fix, SplittableRandom random, Update.Builder update) {
         update.addFixes(Fix.newBuilder()
-                .setLat(Position.roundDegrees(fix.lat()))
-                .setLon(Position.roundDegrees(fix.lon()))
+                .setLat(fix.getRoundedLat())
+                .setLon(fix.getRoundedLon())
                 .setWeight(random.nextInt(10, 101) / 100.0));
     }
 }

@@ -17,6 +17,7 @@ final class CriteriaColumns {
     }
 
     private static final double MEAN_SUM = 1.5;
+    private static final double MIN_PRICE = 0.1;
     private static final double MAX_HOURS = 14;
     private static final Range HOURS_PER_STEP = new Range(0.01, 0.05);
 
@@ -45,6 +46,16 @@ final class CriteriaColumns {
 
     float getCostSum(int truck) {
         return priceCosts[truck] + ratingCosts[truck] + hoursCosts[truck];
+    }
+
+    float getPriceCost(int truck) {
+        return priceCosts[truck];
+    }
+
+    void copyCosts(int truck, CriteriaColumns source, int sourceIndex) {
+        for (Criterion criterion : Criterion.values()) {
+            getCosts(criterion)[truck] = source.getCosts(criterion)[sourceIndex];
+        }
     }
 
     void setPriceCost(int truck, float cost) {
@@ -86,10 +97,10 @@ final class CriteriaColumns {
     }
 
     /**
-     * Sets a price of 1.50 to 4.00 dollars, a rating of 5 to 1, or 14 to 0 hours. Unless {@code tariffCount} is 0, a
+     * Sets a price of 1.50 to 4.00 dollars times {@code priceFactor}, a rating of 5 to 1, or 14 to 0 hours. Unless {@code tariffCount} is 0, a
      * positive cost is first replaced by the centre of one of that many equal intervals.
      */
-    void writeField(int truck, Criterion criterion, int tariffCount, Update.Builder update) {
+    void writeField(int truck, Criterion criterion, int tariffCount, double priceFactor, Update.Builder update) {
         double cost = getCosts(criterion)[truck];
         if (criterion != Criterion.PRICE) {
             cost = Math.max(0, (cost - profile.bestShare()) / (1 - profile.bestShare()));
@@ -98,7 +109,9 @@ final class CriteriaColumns {
             cost = (Math.ceil(cost * tariffCount) - 0.5) / tariffCount;
         }
         switch (criterion) {
-            case PRICE -> update.setPricePerMile(round(1.5 + 2.5 * cost, profile.priceStepCount()));
+            case PRICE ->
+                update.setPricePerMile(
+                        Math.max(MIN_PRICE, round((1.5 + 2.5 * cost) * priceFactor, profile.priceStepCount())));
             case RATING -> update.setRating(round(5 - 4.0 * cost, profile.otherStepCount()));
             case HOURS -> update.setHoursLeft(round(MAX_HOURS - MAX_HOURS * cost, profile.otherStepCount()));
         }

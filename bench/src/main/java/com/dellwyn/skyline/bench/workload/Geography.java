@@ -1,34 +1,32 @@
 package com.dellwyn.skyline.bench.workload;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Metro areas of Zipf-distributed size in the continental US, the highways between them, and the sites in them, all at
- * locations drawn from the seed.
+ * Metro areas of Zipf-distributed size, the highways and roads between them, and the sites in them, all at locations
+ * drawn from the seed.
  */
 final class Geography {
     /** A point of a highway, and the direction of travel there. */
     record HighwayPoint(Position position, double heading) {}
 
+    /** A Gaussian distribution of positions. The {@code weight} of the largest is 1. */
+    record Metro(Position center, double sigmaMeters, double weight) {}
+
     private static final int HIGHWAYS_PER_METRO = 3;
     private static final double HIGHWAY_RADIUS_METERS = 20;
-    /** A coarse outline of the continental US, as latitude and longitude. */
-    private static final double[][] OUTLINE = {
-        {48.5, -124.5}, {49, -95}, {46.5, -85}, {42, -83}, {43.3, -79}, {45, -74.5}, {47.3, -68.5}, {44.7, -67},
-        {41.5, -70.5}, {40.5, -74}, {35.3, -75.7}, {31, -81.4}, {26.8, -80}, {25.3, -80.7}, {30, -84}, {29.5, -94},
-        {26, -97.3}, {29.5, -101.5}, {31.6, -106.5}, {31.4, -111}, {32.6, -117.1}, {34.6, -120.6}, {40.3, -124.3}
-    };
 
-    private final Position[] metroCenters;
-    private final double[] metroSigmaMeters;
-    private final double[] cumulativeWeights;
+    private final Land land;
+    private final List<Metro> metros;
+    private final WeightedIndexes metroRanks;
     /** By rank, the centres of the nearest other metro areas. A highway leads to each. */
     private final List<List<Position>> highwayEnds;
 
+    private final RoadNetwork roads;
     private final Position port;
     private final Position yard;
     private final Position identicalSite;
@@ -37,22 +35,18 @@ final class Geography {
 
     Geography(long seed, Profile profile) {
         SplittableRandom random = new SplittableRandom(seed);
-        int metroCount = profile.terrain().metroCount();
-        metroCenters = new Position[metroCount];
-        metroSigmaMeters = new double[metroCount];
-        cumulativeWeights = new double[metroCount];
-        double exponent = profile.terrain().zipfExponent().drawUniform(random);
-        double totalWeight = 0;
-        for (int rank = 0; rank < metroCount; rank++) {
-            double weight = Math.pow(rank + 1, -exponent);
-            totalWeight += weight;
-            cumulativeWeights[rank] = totalWeight;
-            metroCenters[rank] = drawUniformPosition(random);
-            metroSigmaMeters[rank] = (5_000 + 25_000 * Math.sqrt(weight))
-                    * random.nextDouble(0.8, 1.2)
-                    * profile.terrain().sizeFactor();
-        }
-        highwayEnds = Arrays.stream(metroCenters).map(this::findNearestMetros).toList();
+        Profile.Terrain terrain = profile.terrain();
+        land = new Land(terrain);
+        double exponent = terrain.zipfExponent().drawUniform(random);
+        metros = IntStream.range(0, terrain.metroCount())
+                .mapToObj(rank -> drawMetro(Math.pow(rank + 1, -exponent), terrain.sizeFactor(), random))
+                .toList();
+        metroRanks =
+                new WeightedIndexes(metros.stream().mapToDouble(Metro::weight).toArray());
+        highwayEnds = metros.stream()
+                .map(metro -> findHighwayEnds(metro.center(), random))
+                .toList();
+        roads = new RoadNetwork(metros, highwayEnds, profile.roads(), seed);
         port = drawSite(1, random);
         yard = drawSite(2, random);
         identicalSite = drawSite(3, random);
@@ -60,9 +54,17 @@ final class Geography {
         docks = drawMetroPositions(profile.pickups().dockCount(), random);
     }
 
+    Land getLand() {
+        return land;
+    }
+
+    RoadNetwork getRoads() {
+        return roads;
+    }
+
     /** Returns the centre of a metro area. Rank 0 is the largest, and ranks wrap around. */
     Position getMetroCenter(int rank) {
-        return metroCenters[rank % metroCenters.length];
+        return metros.get(rank % metros.size()).center();
     }
 
     Position getPort() {
@@ -88,66 +90,48 @@ final class Geography {
     }
 
     Position drawMetroPosition(SplittableRandom random) {
-        int rank = drawRank(random);
-        double sigma = metroSigmaMeters[rank];
-        return metroCenters[rank].moveByOffset(random.nextGaussian(0, sigma), random.nextGaussian(0, sigma));
+        Metro metro = metros.get(metroRanks.drawIndex(random));
+        double sigma = metro.sigmaMeters();
+        return metro.center().moveByOffset(random.nextGaussian(0, sigma), random.nextGaussian(0, sigma));
     }
 
-    /** A highway's traffic grows with the size of the metro areas at its ends. There must be at least two. */
+    /** A highway is straight, and its traffic grows with the size of the metro areas at its ends. */
     HighwayPoint drawHighwayPoint(SplittableRandom random) {
-        int rank = drawRank(random);
-        Position from = metroCenters[rank];
+        int rank = metroRanks.drawIndex(random);
+        Position from = getMetroCenter(rank);
         Position to =
                 highwayEnds.get(rank).get(random.nextInt(highwayEnds.get(rank).size()));
-        double fraction = random.nextDouble();
-        Position position = new Position(
-                from.lat() + fraction * (to.lat() - from.lat()), from.lon() + fraction * (to.lon() - from.lon()));
+        Position position = from.interpolateTo(to, random.nextDouble());
         return new HighwayPoint(
                 position.drawWithin(HIGHWAY_RADIUS_METERS, random),
                 position.getHeadingTo(random.nextBoolean() ? from : to));
     }
 
-    static Position drawUniformPosition(SplittableRandom random) {
-        Position position;
-        do {
-            position = new Position(random.nextDouble(25, 49), random.nextDouble(-125, -67));
-        } while (!isInsideOutline(position));
-        return position;
-    }
-
-    private int drawRank(SplittableRandom random) {
-        double totalWeight = cumulativeWeights[cumulativeWeights.length - 1];
-        int index = Arrays.binarySearch(cumulativeWeights, random.nextDouble(totalWeight));
-        return index < 0 ? -index - 1 : index;
+    private Metro drawMetro(double weight, double sizeFactor, SplittableRandom random) {
+        return new Metro(
+                land.drawPosition(random),
+                (5_000 + 25_000 * Math.sqrt(weight)) * random.nextDouble(0.8, 1.2) * sizeFactor,
+                weight);
     }
 
     private Position drawSite(int rank, SplittableRandom random) {
-        return getMetroCenter(rank).drawWithin(metroSigmaMeters[rank % metroCenters.length], random);
+        Metro metro = metros.get(rank % metros.size());
+        return metro.center().drawWithin(metro.sigmaMeters(), random);
     }
 
     private List<Position> drawMetroPositions(int count, SplittableRandom random) {
         return Stream.generate(() -> drawMetroPosition(random)).limit(count).toList();
     }
 
-    private List<Position> findNearestMetros(Position center) {
-        return Arrays.stream(metroCenters)
+    /** The only metro area of a country gets one highway, to a random point. */
+    private List<Position> findHighwayEnds(Position center, SplittableRandom random) {
+        List<Position> ends = metros.stream()
+                .map(Metro::center)
                 .sorted(Comparator.comparingDouble(center::getMetersTo))
                 .skip(1)
                 .limit(HIGHWAYS_PER_METRO)
+                .filter(end -> land.isSameCountry(center, end))
                 .toList();
-    }
-
-    /** Counts the outline's crossings of the ray that runs east from {@code position}. */
-    private static boolean isInsideOutline(Position position) {
-        boolean isInside = false;
-        for (int i = 0; i < OUTLINE.length; i++) {
-            double[] from = OUTLINE[i];
-            double[] to = OUTLINE[(i + 1) % OUTLINE.length];
-            if ((from[0] > position.lat()) != (to[0] > position.lat())) {
-                double fraction = (position.lat() - from[0]) / (to[0] - from[0]);
-                isInside ^= position.lon() < from[1] + fraction * (to[1] - from[1]);
-            }
-        }
-        return isInside;
+        return ends.isEmpty() ? List.of(land.drawInSameCountry(center, random)) : ends;
     }
 }

@@ -2,7 +2,8 @@ package com.dellwyn.skyline.bench.workload;
 
 import java.util.SplittableRandom;
 
-/** A point in degrees, with a planar approximation for short distances. Headings are radians clockwise from north. */
+/** A point in degrees, with a planar approximation for short distances. Headings are radians clockwise from north.
+ * The longitude may be outside [-180, 180], so that it is continuous across the antimeridian. */
 record Position(double lat, double lon) {
     private static final double METERS_PER_DEGREE = 111_195;
 
@@ -12,6 +13,11 @@ record Position(double lat, double lon) {
 
     Position moveByOffset(double northMeters, double eastMeters) {
         return new Position(lat + northMeters / METERS_PER_DEGREE, lon + eastMeters / getMetersPerLongitudeDegree());
+    }
+
+    /** Returns this point for {@code fraction} 0, and {@code other} for 1. */
+    Position interpolateTo(Position other, double fraction) {
+        return new Position(lat + fraction * (other.lat - lat), lon + fraction * (other.lon - lon));
     }
 
     /** Like {@link #moveBy}, but exact on the sphere at any distance. */
@@ -48,8 +54,17 @@ record Position(double lat, double lon) {
         return Math.atan2((other.lon - lon) * getMetersPerLongitudeDegree(), (other.lat - lat) * METERS_PER_DEGREE);
     }
 
+    double getRoundedLat() {
+        return roundDegrees(lat);
+    }
+
+    /** Returns the longitude in [-180, 180]. */
+    double getRoundedLon() {
+        return roundDegrees(Math.abs(lon) <= 180 ? lon : Math.IEEEremainder(lon, 360));
+    }
+
     /** Rounds to the stored unit of 1e-7 degrees. */
-    static double roundDegrees(double degrees) {
+    private static double roundDegrees(double degrees) {
         return Math.rint(degrees * 1e7) / 1e7;
     }
 

@@ -1,22 +1,54 @@
 package com.dellwyn.skyline.bench.workload;
 
+import java.util.List;
+
 /** The distributions from which the generators draw a fleet, its updates and its queries. Shares are in [0, 1]. */
 public record Profile(
         Terrain terrain,
+        Roads roads,
         Clouds clouds,
         Criteria criteria,
         Port port,
         Depots depots,
         Dominants dominants,
+        Surge surge,
         Updates updates,
         Pickups pickups) {
     /**
-     * Where trucks drive. Those that are neither in a metro area nor on a highway are uniform over the land.
+     * Where the trucks drive that are not on {@link Roads}: near a home in a metro area, on a straight highway, or
+     * anywhere on the land.
      *
      * @param sizeFactor multiplies the width of every metro area; at 1 their standard deviations are 4 to 36 km
+     * @param countries the land; empty for the continental US
+     * @param landFactor multiplies the width of the US, or of each country
      */
     public record Terrain(
-            int metroCount, Range zipfExponent, double sizeFactor, double metroShare, double highwayShare) {}
+            int metroCount,
+            Range zipfExponent,
+            double sizeFactor,
+            double metroShare,
+            double highwayShare,
+            List<Country> countries,
+            double landFactor) {}
+
+    /**
+     * A disc of land.
+     *
+     * @param weight is proportional to its expected number of metro areas and rural trucks
+     * @param priceFactor multiplies the prices of its trucks
+     */
+    public record Country(double lat, double lon, double radiusMeters, double weight, double priceFactor) {}
+
+    /**
+     * The trucks on the {@link RoadNetwork}.
+     *
+     * @param truckShare their share of the trucks that are at no port and in no yard
+     * @param stopShare the share of them that is parked at truck stops
+     * @param trailMeters the length of a moving truck's cloud, which is a line; if 0, it is a disc like the others
+     * @param followerShare the share of pickups that follow one of these trucks each
+     */
+    public record Roads(
+            double truckShare, double stopShare, double stopSpacingMeters, Range trailMeters, double followerShare) {}
 
     /**
      * The fixes of a truck, which are uniform in a disc.
@@ -59,8 +91,9 @@ public record Profile(
      *
      * @param truckCount their number in one shard
      * @param pickupInterval one pickup in this many is among them; 0 for none
+     * @param gateCount unless 0, those pickups are exactly at this many points on the port's edge
      */
-    public record Port(int truckCount, double radiusMeters, Clouds clouds, int pickupInterval) {}
+    public record Port(int truckCount, double radiusMeters, Clouds clouds, int pickupInterval, int gateCount) {}
 
     /**
      * The part of the fleet that is parked in depot yards.
@@ -68,15 +101,43 @@ public record Profile(
      * @param cloudCount the distinct clouds per yard, each a subset of the yard's shared fixes
      * @param tariffCount the distinct values of each criterion of a parked truck, besides the best rating and hours
      * @param pickupInterval one pickup in this many is at a yard; 0 for none
+     * @param carrierCount unless 0, the parked trucks belong to this many carriers and have their criteria instead of
+     *     {@code tariffCount} values, and the pickups of a yard are exactly at its gate
+     * @param repricingSeconds the time between two repricings, each of all parked trucks of one carrier
      */
-    public record Depots(double parkedShare, int yardCount, int cloudCount, int tariffCount, int pickupInterval) {}
+    public record Depots(
+            double parkedShare,
+            int yardCount,
+            int cloudCount,
+            int tariffCount,
+            int pickupInterval,
+            int carrierCount,
+            double repricingSeconds) {}
 
     /**
      * Parked trucks at the centres of the largest metro areas, with all three costs at {@code cost}.
      *
      * @param isChurning whether each one vanishes, returns or reprices every 2 s, instead of a fixed cycle of 30 s
+     * @param pickupShare the share of pickups that stay within 2 km of one of them
      */
-    public record Dominants(int truckCount, float cost, boolean isChurning) {}
+    public record Dominants(int truckCount, float cost, boolean isChurning, double pickupShare) {}
+
+    /**
+     * A disc around the centre of a metro area, which moves to the next of the largest ones every {@code periodSeconds}.
+     * The trucks stay where they are.
+     *
+     * @param clouds those of the trucks that report from within the disc
+     * @param updateShare the share of the steady updates that are position reports from there; 0 for no surge
+     * @param pickupShare the share of pickups that move along with the disc
+     */
+    public record Surge(
+            double radiusMeters, double periodSeconds, Clouds clouds, double updateShare, double pickupShare) {
+        static final int METRO_COUNT = 6;
+
+        int getMetroRank(double seconds) {
+            return (int) (seconds / periodSeconds) % METRO_COUNT;
+        }
+    }
 
     /** A set of trucks that gets a share of the updates, in addition to its part of the rest. */
     public enum Focus {
@@ -96,6 +157,7 @@ public record Profile(
      * @param changesHours whether the hours of a truck fall with each position update that moves it
      * @param isPeriodic whether all trucks report their positions in turn, instead of at random and with skewed rates.
      *     {@code priceShare} of those reports then also have a new price, and there are no other steady updates.
+     * @param providerInterval one truck in this many reports through a provider with outages; 0 for none
      */
     public record Updates(
             double positionShare,
@@ -105,7 +167,21 @@ public record Profile(
             boolean changesHours,
             Focus focus,
             double focusShare,
-            boolean isPeriodic) {}
+            boolean isPeriodic,
+            int providerInterval) {
+        Updates withProvider(int interval) {
+            return new Updates(
+                    positionShare,
+                    priceShare,
+                    maxStepMeters,
+                    jumpShare,
+                    changesHours,
+                    focus,
+                    focusShare,
+                    isPeriodic,
+                    interval);
+        }
+    }
 
     /**
      * The queries that are at no port or yard, and the thresholds of all.

@@ -3,11 +3,17 @@ package com.dellwyn.skyline.bench.workload;
 import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.Subscribe;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
-/** Generates the standing queries, an endless stream of their pickup moves, and further queries. Not thread-safe. */
+/**
+ * Generates the standing queries, an endless stream of their pickup moves, and further queries. Its virtual time is the
+ * number of moves divided by their rate. Not thread-safe.
+ */
 public final class QueryGenerator {
     private static final int DETAILS_INTERVAL = 50;
     private static final int YARD_INTERVAL = 30;
@@ -15,6 +21,12 @@ public final class QueryGenerator {
     private static final double YARD_RADIUS_METERS = 2_000;
     private static final double DEPOT_RADIUS_METERS = 200;
     private static final double DOCK_RADIUS_METERS = 50;
+    private static final double DOMINANT_RADIUS_METERS = 2_000;
+    private static final double ROADSIDE_METERS = 2_000;
+    private static final double INVERSE_GOLDEN_RATIO = (Math.sqrt(5) - 1) / 2;
+    /** The share of the moves that go to the pickups that have yet to follow the surge, while there are any. */
+    private static final double SURGE_MOVE_SHARE = 0.8;
+
     private static final double LONG_MOVE_METERS = 50_000;
     private static final double SHORT_MOVE_SHARE = 0.9 / 0.99;
 
@@ -24,6 +36,9 @@ public final class QueryGenerator {
         YARD,
         DEPOT,
         IDENTICAL,
+        DOMINANT,
+        SURGE,
+        TRUCK,
         NONE
     }
 
@@ -37,12 +52,19 @@ public final class QueryGenerator {
     private final SplittableRandom moveRandom;
     private final List<Subscribe> queries = new ArrayList<>();
     private final Position[] pickups;
+    private final int roadTruckCount;
+    /** The queries that have yet to follow the surge to the metro area {@link #surgeRank}. */
+    private final Queue<Integer> pendingSurgeQueries = new ArrayDeque<>();
+
+    private int surgeRank;
+    private long moveCount;
     private int createdCount;
 
     public QueryGenerator(Workload workload) {
         this.workload = workload;
         profile = workload.createProfile();
         geography = new Geography(workload.seed(), profile);
+        roadTruckCount = FleetLayout.create(workload, profile).roadTruckCount();
         queryRandom = workload.createRandom(1);
         moveRandom = workload.createRandom(2);
         pickups = new Position[workload.getQueryCount()];
@@ -75,7 +97,8 @@ public final class QueryGenerator {
 
     /** Moves a random query. Pickups of a site stay at that site. */
     public IndexedMove createNextMove() {
-        int index = moveRandom.nextInt(pickups.length);
+        moveCount++;
+        int index = drawMovingQuery();
         double draw = moveRandom.nextDouble();
         double shortMeters = profile.pickups().shortMoveMeters();
         double localShare = 1 - profile.pickups().jumpShare();
@@ -93,17 +116,58 @@ public final class QueryGenerator {
         return new IndexedMove(index, move.setPickup(toPickup(pickups[index])).build());
     }
 
+    private double getSeconds() {
+        return moveCount / workload.getMovesPerSecond();
+    }
+
+    private int drawMovingQuery() {
+        int rank = profile.surge().getMetroRank(getSeconds());
+        if (rank != surgeRank) {
+            surgeRank = rank;
+            pendingSurgeQueries.clear();
+            IntStream.range(0, pickups.length)
+                    .filter(index -> findSite(index) == Site.SURGE)
+                    .forEach(pendingSurgeQueries::add);
+        }
+        return !pendingSurgeQueries.isEmpty() && moveRandom.nextDouble() < SURGE_MOVE_SHARE
+                ? pendingSurgeQueries.remove()
+                : moveRandom.nextInt(pickups.length);
+    }
+
     private Position drawPickup(int index, SplittableRandom random) {
         if (workload.hasVariant(Variant.DOCK)) {
             return geography.getPort();
         }
         return switch (findSite(index)) {
-            case PORT -> geography.getPort().drawWithin(profile.port().radiusMeters(), random);
+            case PORT -> drawPortPickup(random);
             case YARD -> geography.getYard().drawWithin(YARD_RADIUS_METERS, random);
-            case DEPOT -> geography.drawDepotYard(random).drawWithin(DEPOT_RADIUS_METERS, random);
+            case DEPOT ->
+                profile.depots().carrierCount() > 0
+                        ? geography.drawDepotYard(random).moveBy(DEPOT_RADIUS_METERS, 0)
+                        : geography.drawDepotYard(random).drawWithin(DEPOT_RADIUS_METERS, random);
             case IDENTICAL -> geography.getIdenticalSite().drawWithin(DOCK_RADIUS_METERS, random);
+            case DOMINANT ->
+                geography
+                        .getMetroCenter(index % profile.dominants().truckCount())
+                        .drawWithin(DOMINANT_RADIUS_METERS, random);
+            case SURGE ->
+                geography.getMetroCenter(surgeRank).drawWithin(profile.surge().radiusMeters(), random);
+            case TRUCK ->
+                geography
+                        .getRoads()
+                        .getRoute(workload.toGlobalIndex(index % roadTruckCount))
+                        .getPosition(getSeconds(), 0);
             case NONE -> drawTerrainPickup(random);
         };
+    }
+
+    private Position drawPortPickup(SplittableRandom random) {
+        Profile.Port port = profile.port();
+        return port.gateCount() == 0
+                ? geography.getPort().drawWithin(port.radiusMeters(), random)
+                : geography
+                        .getPort()
+                        .moveBy(port.radiusMeters(), 2 * Math.PI * random.nextInt(port.gateCount()) / port.gateCount());
     }
 
     private Position drawTerrainPickup(SplittableRandom random) {
@@ -114,9 +178,12 @@ public final class QueryGenerator {
         if (random.nextDouble() < shares.metroShare()) {
             return geography.drawMetroPosition(random);
         }
+        if (roadTruckCount > 0) {
+            return geography.getRoads().drawPosition(random).drawWithin(ROADSIDE_METERS, random);
+        }
         return profile.terrain().highwayShare() > 0
                 ? geography.drawHighwayPoint(random).position()
-                : Geography.drawUniformPosition(random);
+                : geography.getLand().drawPosition(random);
     }
 
     private Site findSite(int index) {
@@ -131,7 +198,20 @@ public final class QueryGenerator {
         if (workload.hasVariant(Variant.IDENTICAL) && index % IDENTICAL_INTERVAL == 2) {
             return Site.IDENTICAL;
         }
-        return depotInterval > 0 && (index - 1) % depotInterval == 0 ? Site.DEPOT : Site.NONE;
+        if (depotInterval > 0 && (index - 1) % depotInterval == 0) {
+            return Site.DEPOT;
+        }
+        // The multiples of an irrational number are spread evenly over [0, 1), also those of a few consecutive indexes.
+        double fraction =
+                (index * INVERSE_GOLDEN_RATIO) % 1 - profile.dominants().pickupShare();
+        if (fraction < 0) {
+            return Site.DOMINANT;
+        }
+        fraction -= profile.surge().pickupShare();
+        if (fraction < 0) {
+            return Site.SURGE;
+        }
+        return fraction < profile.roads().followerShare() ? Site.TRUCK : Site.NONE;
     }
 
     private double drawThreshold() {
@@ -163,8 +243,8 @@ public final class QueryGenerator {
 
     private static Pickup toPickup(Position position) {
         return Pickup.newBuilder()
-                .setLat(Position.roundDegrees(position.lat()))
-                .setLon(Position.roundDegrees(position.lon()))
+                .setLat(position.getRoundedLat())
+                .setLon(position.getRoundedLon())
                 .build();
     }
 }

@@ -33,7 +33,17 @@ public enum Variant {
     /** The same for 10% of the clouds. */
     MANY_FAR_FIXES,
     /** Each of 8 trucks with the best criteria vanishes, returns or reprices every 2 s. */
-    DOMINANT_CHURN;
+    DOMINANT_CHURN,
+    /** 40% of the pickups stay within 2 km of dominant trucks: those of the workload, or else those of resurface. */
+    DOMINANT_PICKUPS,
+    /** An area with wide clouds, a quarter of the updates and 15% of the pickups moves every 20 s. */
+    SURGE,
+    /** A quarter of the trucks report through a provider that is silent for 15 s of each minute, and then replays. */
+    REPLAY,
+    /** Six carriers park 15% of the fleet in 24 yards with pickups at their gates. Every 10 s one reprices its trucks. */
+    CARRIER_REPRICING,
+    /** The geography shrinks with the scale, so that trucks and pickups are locally as dense as at scale 1.0. */
+    FULL_DENSITY;
 
     /** The names on the command line, for help texts. */
     public static final class Names implements Iterable<String> {

@@ -70,6 +70,10 @@ public record Workload(
                 kind, scale, seed, Set.of(newVariants), hotspotSize, portPickupCount, shardIndex, shardCount);
     }
 
+    public Workload withSeed(long newSeed) {
+        return new Workload(kind, scale, newSeed, variants, hotspotSize, portPickupCount, shardIndex, shardCount);
+    }
+
     public Profile createProfile() {
         return NamedProfiles.createProfile(this);
     }

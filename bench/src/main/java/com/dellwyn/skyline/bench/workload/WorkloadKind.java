@@ -20,6 +20,10 @@ public enum WorkloadKind {
     METRO,
     /** Like {@link #METRO}, with a third of the fleet parked on shared fixes, and some clouds with a distant fix. */
     DEPOT,
+    /** Anti-correlated trucks on roads and at truck stops, with clouds that are lines, and pickups that follow them. */
+    HIGHWAY,
+    /** Anti-correlated trucks in countries on six continents whose prices differ, and many pickups at a port's gates. */
+    WORLD,
     /** Anti-correlated, with 2.5 times the trucks, each of which reports every 5 s, and 5 times the queries. */
     REALTIME,
     /** Every distribution is itself drawn from the seed. */

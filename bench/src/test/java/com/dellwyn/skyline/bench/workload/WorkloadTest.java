@@ -1,5 +1,12 @@
 package com.dellwyn.skyline.bench.workload;
 
+import static com.dellwyn.skyline.bench.workload.WorkloadSamples.computeShare;
+import static com.dellwyn.skyline.bench.workload.WorkloadSamples.createFleet;
+import static com.dellwyn.skyline.bench.workload.WorkloadSamples.createGeography;
+import static com.dellwyn.skyline.bench.workload.WorkloadSamples.createUpdates;
+import static com.dellwyn.skyline.bench.workload.WorkloadSamples.loadFleet;
+import static com.dellwyn.skyline.bench.workload.WorkloadSamples.measureWidthMeters;
+import static com.dellwyn.skyline.bench.workload.WorkloadSamples.toPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -13,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -286,47 +292,6 @@ class WorkloadTest {
                 .map(Update::getTruckId)
                 .toList();
         assertThat(truckIds).hasSize(10_000).doesNotHaveDuplicates();
-    }
-
-    private static Geography createGeography(Workload workload) {
-        return new Geography(workload.seed(), workload.createProfile());
-    }
-
-    private static Position toPosition(Fix fix) {
-        return new Position(fix.getLat(), fix.getLon());
-    }
-
-    /** Returns the distance from the first fix to the farthest other one. */
-    private static double measureWidthMeters(Update truck) {
-        Position first = toPosition(truck.getFixes(0));
-        return truck.getFixesList().stream()
-                .mapToDouble(fix -> first.getMetersTo(toPosition(fix)))
-                .max()
-                .orElseThrow();
-    }
-
-    private static double computeShare(List<Update> trucks, Predicate<Update> predicate) {
-        return (double) trucks.stream().filter(predicate).count() / trucks.size();
-    }
-
-    private static List<Update> createFleet(FleetGenerator generator) {
-        return IntStream.range(0, generator.getTruckCount())
-                .mapToObj(generator::createFullUpdate)
-                .toList();
-    }
-
-    private static Oracle loadFleet(FleetGenerator generator) {
-        Oracle oracle = new Oracle();
-        createFleet(generator).forEach(oracle::applyUpdate);
-        return oracle;
-    }
-
-    private static List<Update> createUpdates(FleetGenerator generator, double endSeconds) {
-        List<Update> updates = new ArrayList<>();
-        while (generator.getNextUpdateSeconds() < endSeconds) {
-            updates.add(generator.createNextUpdate());
-        }
-        return updates;
     }
 
     private static double computeMeanAnswerSize(Oracle oracle, Workload workload) {
