@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.LongStream;
@@ -23,35 +24,46 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 
-/** The command line of {@code bench/engine/run}. Each result is one line of JSON. */
+/** The command line of {@code bench/engine/run}. Each result is one line of JSON, except in the mode table. */
 @Command(
         name = "bench/engine/run",
         description = "Measure the engine in one process, with a virtual clock and no network.",
         showDefaultValues = true,
         sortOptions = false)
 public final class EngineBenchmark {
-    /** The options that have another default in a sweep, so that a draw takes a few seconds. */
-    private static final List<String> SWEEP_DEFAULTS = List.of(
-            "--workload=random",
-            "--scale=0.02",
-            "--partitions=8",
-            "--zones=4",
-            "--intervals=1,4",
-            "--verify-interval-ms=500");
+    /** The options that have another default in some mode. A draw takes seconds, and a row covers the periodic events. */
+    private static final Map<Mode, List<String>> MODE_DEFAULTS = Map.of(
+            Mode.SWEEP,
+            List.of(
+                    "--workload=random",
+                    "--scale=0.02",
+                    "--partitions=8",
+                    "--zones=4",
+                    "--intervals=1,4",
+                    "--verify-interval-ms=500"),
+            Mode.TABLE,
+            List.of(
+                    "--scale=0.05",
+                    "--partitions=4",
+                    "--zones=2",
+                    "--intervals=15,16",
+                    "--draw-timeout=300",
+                    "--draw-heap-mb=4000"));
 
     enum Mode {
         STEADY,
         NAIVE,
         SINGLE,
         SWEEP,
+        TABLE,
         SIZE
     }
 
     @Option(
             names = "--mode",
             description =
-                    "steady (the engine), naive (per-query forwarding), single (first answers), sweep (random fleets)"
-                            + " or size (what a zone holds).")
+                    "steady (the engine), naive (per-query forwarding), single (first answers), sweep (random fleets),"
+                            + " table (the cost of each stage on every workload) or size (what a zone holds).")
     Mode mode = Mode.STEADY;
 
     @Option(names = "--workload", description = "One of ${COMPLETION-CANDIDATES}.")
@@ -132,13 +144,16 @@ public final class EngineBenchmark {
     @Option(names = "--draws", description = "The draws of a sweep, with consecutive seeds from --seed.")
     int drawCount = 200;
 
-    @Option(names = "--workers", description = "The processes of a sweep, with one engine thread each.")
+    @Option(names = "--rows", split = ",", paramLabel = "NAME", description = "The rows of a table, if not all.")
+    List<String> rowNames = List.of();
+
+    @Option(names = "--workers", description = "The processes of a sweep or table, with one engine thread each.")
     int workerCount = 4;
 
-    @Option(names = "--draw-timeout", paramLabel = "SECONDS", description = "The limit of a draw's CPU time.")
+    @Option(names = "--draw-timeout", paramLabel = "SECONDS", description = "The CPU time limit of a draw or row.")
     int drawTimeoutSeconds = 30;
 
-    @Option(names = "--draw-heap-mb", description = "The limit of a draw's heap.")
+    @Option(names = "--draw-heap-mb", description = "The heap limit of a draw or row.")
     int drawHeapMb = 1_500;
 
     @Option(
@@ -155,12 +170,10 @@ public final class EngineBenchmark {
             if (CommandLine.printHelpIfRequested(parsed)) {
                 return;
             }
-            if (benchmark.mode == Mode.SWEEP) {
-                Stream<String> defaults = SWEEP_DEFAULTS.stream()
-                        .filter(option -> !parsed.hasMatchedOption(option.substring(0, option.indexOf('='))));
-                commandLine.parseArgs(
-                        Stream.concat(defaults, Arrays.stream(arguments)).toArray(String[]::new));
-            }
+            Stream<String> defaults = MODE_DEFAULTS.getOrDefault(benchmark.mode, List.of()).stream()
+                    .filter(option -> !parsed.hasMatchedOption(option.substring(0, option.indexOf('='))));
+            commandLine.parseArgs(
+                    Stream.concat(defaults, Arrays.stream(arguments)).toArray(String[]::new));
             benchmark.runMode();
         } catch (ParameterException | IllegalArgumentException e) {
             System.err.println("bench/engine/run: " + e.getMessage());
@@ -181,7 +194,8 @@ public final class EngineBenchmark {
         Workload workload = new Workload(kind, scale, seed, variants, hotspotSize, portPickupCount, 0, 1);
         switch (mode) {
             case STEADY -> runSteady(workload);
-            case SWEEP -> runSweep();
+            case SWEEP -> runSweep(workload);
+            case TABLE -> runTable(workload);
             case SIZE -> printResult(ZoneSizeRun.measureZones(workload, createSettings(), sampleCount));
             case NAIVE -> {
                 NaiveRun run = new NaiveRun(workload, partitionCount, sampleCount);
@@ -195,23 +209,30 @@ public final class EngineBenchmark {
         }
     }
 
-    private void runSweep() throws InterruptedException, ExecutionException {
-        requireRange("--draws", drawCount, 1, 100_000);
+    private void runTable(Workload workload) throws InterruptedException, ExecutionException {
+        if (!CostTable.printRows(createRequest(workload), rowNames, createLimits(), System.out::println)) {
+            System.exit(CommandLine.ExitCode.SOFTWARE);
+        }
+    }
+
+    private SweepWorker.Request createRequest(Workload workload) {
+        requireRange("the number of --intervals in a sweep or table", intervalSeconds.length, 2, 2);
+        return new SweepWorker.Request(workload, createSettings(), intervalSeconds[0], intervalSeconds[1]);
+    }
+
+    private WorkerPool.Limits createLimits() {
         requireRange("--workers", workerCount, 1, 256);
         requireRange("--draw-timeout", drawTimeoutSeconds, 1, 86_400);
         requireRange("--draw-heap-mb", drawHeapMb, 64, 1_000_000);
-        requireRange("the number of --intervals in a sweep", intervalSeconds.length, 2, 2);
+        return new WorkerPool.Limits(workerCount, Duration.ofSeconds(drawTimeoutSeconds), drawHeapMb);
+    }
+
+    private void runSweep(Workload workload) throws InterruptedException, ExecutionException {
+        requireRange("--draws", drawCount, 1, 100_000);
         Sweep.Summary summary = Sweep.runDraws(
-                new SweepWorker.Request(
-                        kind,
-                        seed,
-                        scale,
-                        List.copyOf(variants),
-                        createSettings(),
-                        intervalSeconds[0],
-                        intervalSeconds[1]),
+                createRequest(workload),
                 LongStream.range(seed, seed + drawCount).boxed().toList(),
-                new Sweep.Limits(workerCount, Duration.ofSeconds(drawTimeoutSeconds), drawHeapMb),
+                createLimits(),
                 EngineBenchmark::printResult);
         printResult(summary);
         if (!summary.failedSeeds().isEmpty()) {

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The engines of all partitions and zones in one process. A batch or a feedback message arrives at its receiver's next
@@ -53,18 +54,20 @@ final class EngineCluster implements Upstream {
 
     /** Returns once each zone has published its first cut. Adds the CPU time of that load to {@code loadTimer}. */
     EngineCluster(PartitionedFleet fleet, int zoneCount, int reserveDepth, CpuTimer loadTimer) {
-        this(fleet, zoneCount, zoneCount, reserveDepth, loadTimer);
+        this(fleet, zoneCount, Integer.MAX_VALUE, reserveDepth, loadTimer);
     }
 
-    /** The same with only {@code loadedCount} of the zones, at even intervals of their indices. */
-    EngineCluster(PartitionedFleet fleet, int zoneCount, int loadedCount, int reserveDepth, CpuTimer loadTimer) {
+    /** The same with at most {@code maxLoadedCount} of the zones, at even intervals of their indices. */
+    EngineCluster(PartitionedFleet fleet, int zoneCount, int maxLoadedCount, int reserveDepth, CpuTimer loadTimer) {
         sequences = new long[fleet.getPartitionCount()];
         zoneMap = new TileMap(fleet.getPositionSample(), zoneCount);
+        int tileCount = zoneMap.getTiles().size();
+        int loadedCount = Math.min(maxLoadedCount, tileCount);
         publishedCuts = new long[loadedCount][];
         filters = new FilterSet[loadedCount];
         Arrays.fill(filters, FilterSet.EMPTY);
         tiles = IntStream.range(0, loadedCount)
-                .mapToObj(index -> zoneMap.getTiles().get((2 * index + 1) * zoneCount / (2 * loadedCount)))
+                .mapToObj(index -> zoneMap.getTiles().get((2 * index + 1) * tileCount / (2 * loadedCount)))
                 .toList();
         tiles.forEach(tile -> zones.add(new Zone(
                 tile, fleet.getPartitionCount(), ZoneAssembler.Settings.DEFAULT.withFilterDepth(reserveDepth), this)));
@@ -94,7 +97,7 @@ final class EngineCluster implements Upstream {
                 applyInventories(partition);
                 sources.get(partition).sealBatches();
             });
-            tickZones(zoneTimer);
+            tickZones(zoneTimer, zoneTimer);
         }
     }
 
@@ -121,6 +124,11 @@ final class EngineCluster implements Upstream {
 
     void setLogListener(int zoneIndex, Consumer<ZoneLogEntry> listener) {
         logListeners.put(zoneIndex, listener);
+    }
+
+    /** Returns false for a pickup that is far from every truck's first position, where there is no zone. */
+    boolean hasZone(Point pickup) {
+        return zoneMap.covers(FacePoint.project(pickup.toDirection()));
     }
 
     Zone findZone(Point pickup) {
@@ -175,14 +183,19 @@ final class EngineCluster implements Upstream {
     /**
      * Advances each zone's cut once. Throws an AssertionError if it lags without a refetch.
      */
-    void tickZones(CpuTimer timer) {
-        timer.timeTasks(zones.size(), index -> {
+    void tickZones(CpuTimer assemblyTimer, CpuTimer evaluationTimer) {
+        @Nullable ZoneLogEntry[] entries = new ZoneLogEntry[zones.size()];
+        IntStream.range(0, zones.size()).parallel().forEach(index -> {
             Zone zone = zones.get(index);
-
-            pendingBatches.get(index).forEach(zone.getAssembler()::receiveBatch);
-            pendingBatches.get(index).clear();
-            ZoneLogEntry entry = zone.advanceCut();
+            assemblyTimer.timeTask(() -> {
+                pendingBatches.get(index).forEach(zone.getAssembler()::receiveBatch);
+                pendingBatches.get(index).clear();
+                entries[index] = zone.getAssembler().assembleCut();
+                zone.reportLoadingUsage();
+            });
+            ZoneLogEntry entry = entries[index];
             if (entry != null) {
+                evaluationTimer.timeTask(() -> zone.applyEntry(entry));
                 publishedCuts[index] = entry.cut();
                 logListeners.getOrDefault(index, _ -> {}).accept(entry);
             }

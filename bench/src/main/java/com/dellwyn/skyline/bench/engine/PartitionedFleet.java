@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.bench.oracle.Oracle;
+import com.dellwyn.skyline.bench.workload.Delivery;
 import com.dellwyn.skyline.bench.workload.FleetGenerator;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
@@ -58,7 +59,7 @@ final class PartitionedFleet {
         TileMap regions = new TileMap(positionSample, partitionCount);
         partitions = new int[truckCount];
         slots = new int[truckCount];
-        slotCounts = new int[partitionCount];
+        slotCounts = new int[regions.getTiles().size()];
         for (int truck = 0; truck < truckCount; truck++) {
             partitions[truck] = regions.findIndex(getPosition(truck));
             slots[truck] = slotCounts[partitions[truck]]++;
@@ -107,7 +108,12 @@ final class PartitionedFleet {
                 .mapToObj(_ -> new Entry(new IntArrayList(), new ArrayList<>()))
                 .toList();
         while (generator.getNextUpdateSeconds() < timeMs / 1e3) {
-            Update update = generator.createNextUpdate();
+            Delivery delivery = generator.createNextDelivery(0);
+            // A partition passes no update that changes nothing to its engine.
+            if (delivery.isObsolete()) {
+                continue;
+            }
+            Update update = delivery.update();
             int truck = parseTruckIndex(update.getTruckId());
             undoLog.add(new UndoRecord(timeMs, truck, update.getTruckId(), records[truck]));
             applyUpdate(update);

@@ -48,12 +48,16 @@ final class StandingQuery implements AnswerSink {
         });
     }
 
-    /** Returns false, with no change, if the zone of {@code pickup} is not consistent. A move within a zone is only
+    /** Returns false, with no change, if the zone of {@code pickup} is not consistent. Ignores a move to a pickup without a zone.
+     * A move within a zone is only
      * added to {@code moves}, because a coordinator runs those of one tick together.
      */
     boolean tryMove(Pickup pickup, Map<Zone, List<QueryMove>> moves) {
         Subscribe newRequest = request.toBuilder().setPickup(pickup).build();
         QueryParameters parameters = SimulatedQuery.toParameters(newRequest);
+        if (!cluster.hasZone(parameters.pickup())) {
+            return true;
+        }
         Zone newZone = cluster.findZone(parameters.pickup());
         if (!newZone.isConsistent()) {
             return false;

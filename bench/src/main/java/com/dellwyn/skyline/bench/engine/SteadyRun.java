@@ -1,24 +1,41 @@
 package com.dellwyn.skyline.bench.engine;
 
+import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.bench.simulation.SimulatedQuery;
 import com.dellwyn.skyline.bench.workload.QueryGenerator;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.Zone;
+import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SortedMap;
+import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Runs the updates, queries and moves of a workload through an {@link EngineCluster}, and verifies sampled answers. */
 final class SteadyRun {
     private static final int SAMPLED_QUERY_COUNT = 11;
+
+    /** The consecutive steps from an applied update to the changes of the answers, and the pickup moves. */
+    enum Stage {
+        /** A partition prunes its trucks and seals its batches. */
+        PARTITION,
+        /** A zone decodes the batches, selects a cut and updates its filters. */
+        ASSEMBLY,
+        /** A zone updates its certificates and encodes the changes of its answers. */
+        EVALUATION,
+        MOVES
+    }
 
     record Settings(
             int partitionCount,
@@ -31,6 +48,7 @@ final class SteadyRun {
     /**
      * The figures of one interval. Cores are seconds of CPU time per virtual second.
      *
+     * @param slowestTicksMs by stage, the highest CPU time of one partition or zone in one tick
      * @param loadSeconds the CPU time to load the fleet and open the queries, before the first interval
      * @param entriesPerSecond the upserts and removals of all answers, those of pickup moves included
      * @param maxHoldMs the longest virtual time for which a zone held its cut for a refetch
@@ -41,6 +59,8 @@ final class SteadyRun {
             double partitionCores,
             double zoneCores,
             double moveCores,
+            Map<Stage, Double> stageMicrosPerUpdate,
+            Map<Stage, Double> slowestTicksMs,
             double shippedPerUpdate,
             double entriesPerSecond,
             double meanCandidateCount,
@@ -63,10 +83,12 @@ final class SteadyRun {
     private final EngineCluster cluster;
     private final QueryGenerator queryGenerator;
     private final List<StandingQuery> queries;
+    private final Map<String, StandingQuery> queriesById = new HashMap<>();
     private final Queue<StandingQuery> sampledQueries = new ArrayDeque<>();
-    private final Queue<QueryGenerator.IndexedMove> pendingMoves = new ArrayDeque<>();
+    private final Queue<Move> pendingMoves = new ArrayDeque<>();
     private final CpuTimer partitionTimer = new CpuTimer();
-    private final CpuTimer zoneTimer = new CpuTimer();
+    private final CpuTimer assemblyTimer = new CpuTimer();
+    private final CpuTimer evaluationTimer = new CpuTimer();
     private final CpuTimer moveTimer = new CpuTimer();
     private final long[] holdsMs;
     private final double loadSeconds;
@@ -79,15 +101,19 @@ final class SteadyRun {
         fleet = new PartitionedFleet(workload, settings.partitionCount(), UnaryOperator.identity());
         CpuTimer loadTimer = new CpuTimer();
         cluster = new EngineCluster(fleet, settings.zoneCount(), settings.reserveDepth(), loadTimer);
-        holdsMs = new long[settings.zoneCount()];
+        holdsMs = new long[cluster.getZones().size()];
         queryGenerator = new QueryGenerator(workload);
         // The cluster has no zones by equipment, so every query is over all trucks.
         List<Subscribe> requests = queryGenerator.getQueries().stream()
+                .filter(query ->
+                        cluster.hasZone(SimulatedQuery.toParameters(query).pickup()))
                 .map(query -> query.toBuilder().clearEquipment().build())
                 .toList();
         queries = IntStream.range(0, requests.size())
                 .mapToObj(index -> new StandingQuery(cluster, requests.get(index), index < SAMPLED_QUERY_COUNT))
                 .toList();
+        IntStream.range(0, requests.size())
+                .forEach(index -> queriesById.put(requests.get(index).getQueryId(), queries.get(index)));
         StandingQuery.openQueries(queries, cluster, loadTimer);
         loadSeconds = loadTimer.drainSeconds();
         queries.stream().limit(SAMPLED_QUERY_COUNT).forEach(sampledQueries::add);
@@ -99,9 +125,11 @@ final class SteadyRun {
 
     LeaderChangeResult replaceLeaders(int count) {
         long firstByteCount = cluster.countSnapshotBytes();
-        cluster.replaceLeaders(fleet, count, partitionTimer, zoneTimer);
+        CpuTimer leaderTimer = new CpuTimer();
+        CpuTimer zoneTimer = new CpuTimer();
+        cluster.replaceLeaders(fleet, count, leaderTimer, zoneTimer);
         return new LeaderChangeResult(
-                partitionTimer.drainSeconds(), zoneTimer.drainSeconds(), cluster.countSnapshotBytes() - firstByteCount);
+                leaderTimer.drainSeconds(), zoneTimer.drainSeconds(), cluster.countSnapshotBytes() - firstByteCount);
     }
 
     /** Starts to record the logs of {@code count} zones, at even intervals of their indices. */
@@ -151,13 +179,20 @@ final class SteadyRun {
                 .summaryStatistics();
         SortedMap<String, Long> workCounts = WorkCounters.readCounts(cluster);
         workCounts.replaceAll((name, count) -> count - firstWorkCounts.getOrDefault(name, 0L));
+        Map<Stage, Double> stageSeconds =
+                Maps.toMap(EnumSet.allOf(Stage.class), stage -> getTimer(stage).drainSeconds());
+        ToDoubleFunction<Stage> cores = stage -> Objects.requireNonNull(stageSeconds.get(stage)) / seconds;
+        long updateCount = fleet.getUpdateCount() - firstUpdateCount;
         return new Result(
                 timeMs,
-                partitionTimer.drainSeconds() / seconds,
-                zoneTimer.drainSeconds() / seconds,
-                moveTimer.drainSeconds() / seconds,
-                (double) (cluster.countShippedChanges() - firstShippedCount)
-                        / (fleet.getUpdateCount() - firstUpdateCount),
+                cores.applyAsDouble(Stage.PARTITION),
+                cores.applyAsDouble(Stage.ASSEMBLY) + cores.applyAsDouble(Stage.EVALUATION),
+                cores.applyAsDouble(Stage.MOVES),
+                Maps.transformValues(stageSeconds, cpuSeconds -> 1e6 * cpuSeconds / Math.max(1, updateCount)),
+                Maps.toMap(
+                        EnumSet.allOf(Stage.class),
+                        stage -> 1e3 * getTimer(stage).drainMaxSeconds()),
+                (double) (cluster.countShippedChanges() - firstShippedCount) / updateCount,
                 (countEntries() - firstEntryCount) / seconds,
                 candidateCounts.getAverage(),
                 candidateCounts.getMax(),
@@ -170,7 +205,7 @@ final class SteadyRun {
                 verifiedCount,
                 laggingVerifiedCount,
                 loadSeconds,
-                fleet.getUpdateCount() - firstUpdateCount,
+                updateCount,
                 workCounts);
     }
 
@@ -190,6 +225,15 @@ final class SteadyRun {
         return timer.drainSeconds() / changeCount / trucks.size();
     }
 
+    private CpuTimer getTimer(Stage stage) {
+        return switch (stage) {
+            case PARTITION -> partitionTimer;
+            case ASSEMBLY -> assemblyTimer;
+            case EVALUATION -> evaluationTimer;
+            case MOVES -> moveTimer;
+        };
+    }
+
     private long countEntries() {
         return queries.stream().mapToLong(StandingQuery::getEntryCount).sum();
     }
@@ -201,17 +245,17 @@ final class SteadyRun {
                 cluster.tickPartitions(timeMs, entries, partitionTimer);
             }
         } while (timeMs % settings.zoneTickMs() != 0);
-        cluster.tickZones(zoneTimer);
+        cluster.tickZones(assemblyTimer, evaluationTimer);
         fleet.trimUndoLog(cluster.findOldestPublishedSequence());
         for (; moveCount < workload.getMovesPerSecond() * timeMs / 1e3; moveCount++) {
-            pendingMoves.add(queryGenerator.createNextMove());
+            pendingMoves.add(queryGenerator.createNextMove().move());
         }
-        moveTimer.timeTask(() -> {
-            Map<Zone, List<QueryMove>> moves = new LinkedHashMap<>();
-            pendingMoves.removeIf(
-                    move -> queries.get(move.queryIndex()).tryMove(move.move().getPickup(), moves));
-            moves.forEach(Zone::moveQueries);
-        });
+        Map<Zone, List<QueryMove>> moves = new LinkedHashMap<>();
+        moveTimer.timeTask(() -> pendingMoves.removeIf(move -> {
+            StandingQuery query = queriesById.get(move.getQueryId());
+            return query == null || query.tryMove(move.getPickup(), moves);
+        }));
+        moves.forEach((zone, zoneMoves) -> moveTimer.timeTask(() -> zone.moveQueries(zoneMoves)));
     }
 
     /** Returns the longest time for which one of the inconsistent zones has held its cut. */

@@ -1,40 +1,32 @@
 package com.dellwyn.skyline.bench.engine;
 
-import com.dellwyn.skyline.bench.workload.Variant;
+import com.dellwyn.skyline.bench.engine.SteadyRun.Stage;
 import com.dellwyn.skyline.bench.workload.Workload;
-import com.dellwyn.skyline.bench.workload.WorkloadKind;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The child process of a sweep. For each line of JSON on standard input, a {@link Request}, it prints a {@link Reply}.
+ * The child process of a sweep or a cost table. For each line of JSON on standard input, a {@link Request}, it prints a {@link Reply}.
  */
 final class SweepWorker {
     private static final int CALIBRATION_ENTRY_COUNT = 2_000_000;
 
-    record Request(
-            WorkloadKind kind,
-            long seed,
-            double scale,
-            List<Variant> variants,
-            SteadyRun.Settings settings,
-            int warmupSeconds,
-            int measuredSeconds) {
-        Request withSeed(long newSeed) {
-            return new Request(kind, newSeed, scale, variants, settings, warmupSeconds, measuredSeconds);
+    record Request(Workload workload, SteadyRun.Settings settings, int warmupSeconds, int measuredSeconds) {
+        Request withWorkload(Workload newWorkload) {
+            return new Request(newWorkload, settings, warmupSeconds, measuredSeconds);
         }
 
-        Workload createWorkload() {
-            return new Workload(kind, scale, seed).withVariants(variants.toArray(Variant[]::new));
+        Request withSeed(long seed) {
+            return withWorkload(workload.withSeed(seed));
         }
     }
 
@@ -50,8 +42,8 @@ final class SweepWorker {
             double microsPerUpdate,
             double microsPerEntry,
             double entriesPerUpdate,
-            double partitionShare,
-            double moveShare,
+            Map<Stage, Double> stageMicrosPerUpdate,
+            Map<Stage, Double> slowestTicksMs,
             SortedMap<String, Double> workPerUpdate,
             SortedMap<String, Double> workPerEntry,
             double loadSeconds,
@@ -64,7 +56,8 @@ final class SweepWorker {
     private SweepWorker() {}
 
     public static void main(String[] arguments) throws IOException {
-        ObjectMapper mapper = new ObjectMapper();
+        // The JSON of a workload also has the values that its getters derive.
+        ObjectMapper mapper = new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String line = input.readLine(); line != null; line = input.readLine()) {
             System.out.println(mapper.writeValueAsString(runDraw(mapper.readValue(line, Request.class))));
@@ -80,7 +73,7 @@ final class SweepWorker {
     }
 
     private static Costs measureCosts(Request request) {
-        SteadyRun run = new SteadyRun(request.createWorkload(), request.settings());
+        SteadyRun run = new SteadyRun(request.workload(), request.settings());
         int tickMs = request.settings().zoneTickMs();
         int warmupVerifiedCount =
                 run.runTicks(request.warmupSeconds() * 1_000 / tickMs).verifiedCount();
@@ -100,8 +93,8 @@ final class SweepWorker {
                 micros / updateCount,
                 micros / entryCount,
                 entryCount / updateCount,
-                result.partitionCores() / cores,
-                result.moveCores() / cores,
+                result.stageMicrosPerUpdate(),
+                result.slowestTicksMs(),
                 divideCounts(result.workCounts(), updateCount),
                 divideCounts(result.workCounts(), entryCount),
                 result.loadSeconds(),

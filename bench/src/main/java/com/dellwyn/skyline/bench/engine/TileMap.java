@@ -5,28 +5,57 @@ import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.proto.KdEntry.Axis;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
-/** A division of the continental US into numbered tiles, each with an equal share of a sample of positions. */
+/**
+ * A division into numbered tiles, each with about an equal share of a sample of positions. It covers the continental
+ * US if that holds the sample, and otherwise each cube face that has a part of it.
+ */
 final class TileMap {
     private static final Tile CONTINENTAL_US = new Tile(0, -0.55, 0.55, -0.3, 0.3);
 
     private final List<Tile> tiles = new ArrayList<>();
     private final KdTree tree;
 
+    /** There are more than {@code tileCount} tiles only if the sample is on more faces than that. */
     TileMap(List<FacePoint> sample, int tileCount) {
         if (tileCount < 1 || tileCount > sample.size()) {
             throw new IllegalArgumentException("the number of partitions or zones is %d, but must be in [1, %d]"
                     .formatted(tileCount, sample.size()));
         }
-        tree = new KdTree(List.of(divideTile(CONTINENTAL_US, sample, tileCount)));
+        Map<Integer, List<FacePoint>> faceSamples = sample.stream().collect(Collectors.groupingBy(FacePoint::face));
+        int[] tileCounts = new int[FacePoint.FACE_COUNT];
+        faceSamples.keySet().forEach(face -> tileCounts[face] = 1);
+        for (int count = faceSamples.size(); count < tileCount; count++) {
+            int fullestFace = Collections.max(
+                            faceSamples.entrySet(),
+                            Comparator.comparingDouble(
+                                    entry -> (double) entry.getValue().size() / tileCounts[entry.getKey()]))
+                    .getKey();
+            tileCounts[fullestFace]++;
+        }
+        boolean isInUs = sample.stream().allMatch(CONTINENTAL_US::contains);
+        tree = KdTree.create(face -> {
+            List<FacePoint> faceSample = faceSamples.get(face.face());
+            return faceSample == null
+                    ? new KdTree.Leaf(face, List.of(0))
+                    : divideTile(isInUs ? CONTINENTAL_US : face, faceSample, tileCounts[face.face()]);
+        });
     }
 
     List<Tile> getTiles() {
         return tiles;
     }
 
+    boolean covers(FacePoint point) {
+        return tiles.get(findIndex(point)).contains(point);
+    }
+
+    /** Returns the index of some tile for a point that this map does not cover. */
     int findIndex(FacePoint point) {
         return tree.findLeaf(point).values().getFirst();
     }

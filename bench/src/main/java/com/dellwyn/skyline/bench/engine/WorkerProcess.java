@@ -70,7 +70,7 @@ final class WorkerProcess implements AutoCloseable {
                 }
                 return MAPPER.readValue(line, Reply.class);
             } catch (ExecutionException e) {
-                throw new IOException("cannot read the reply for seed " + request.seed(), e);
+                throw new IOException("cannot read the reply for " + request.workload(), e);
             } catch (TimeoutException _) {
                 if (getCpuTime().compareTo(cpuDeadline) > 0 || System.nanoTime() - deadlineNs > 0) {
                     close();

@@ -15,15 +15,11 @@ final class ZoneSizeRun {
 
     static Result measureZones(Workload workload, SteadyRun.Settings settings, int sampleCount) {
         PartitionedFleet fleet = new PartitionedFleet(workload, settings.partitionCount(), UnaryOperator.identity());
-        EngineCluster cluster = new EngineCluster(
-                fleet,
-                settings.zoneCount(),
-                Math.min(sampleCount, settings.zoneCount()),
-                settings.reserveDepth(),
-                new CpuTimer());
+        EngineCluster cluster =
+                new EngineCluster(fleet, settings.zoneCount(), sampleCount, settings.reserveDepth(), new CpuTimer());
         // The first snapshots precede the filters, so the partitions apply those in one more tick.
         cluster.tickPartitions(0, fleet.advanceClock(0), new CpuTimer());
-        cluster.tickZones(new CpuTimer());
+        cluster.tickZones(new CpuTimer(), new CpuTimer());
         List<ZoneAssembler> assemblers =
                 cluster.getZones().stream().map(Zone::getAssembler).toList();
         IntSummaryStatistics candidates =

@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each run also verifies its own sampled answers against the oracle. */
 final class EngineBenchmarkTest {
@@ -85,6 +87,25 @@ final class EngineBenchmarkTest {
         SteadyRun run = new SteadyRun(workload, new SteadyRun.Settings(8, 4, 2, 25, 50, 50));
 
         assertThat(run.runTicks(40).verifiedCount()).isEqualTo(40);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"HIGHWAY", "WORLD"})
+    void answersOnRealFleetsAreExactThroughTheirEvents(WorkloadKind kind) {
+        Workload workload = new Workload(kind, 0.001, 11)
+                .withVariants(
+                        Variant.FULL_DENSITY,
+                        Variant.SURGE,
+                        Variant.REPLAY,
+                        Variant.CARRIER_REPRICING,
+                        Variant.DOMINANT_PICKUPS);
+        SteadyRun run = new SteadyRun(workload, new SteadyRun.Settings(4, 2, 2, 100, 100, 500));
+
+        SteadyRun.Result result = run.runTicks(260);
+
+        assertThat(result.verifiedCount()).isEqualTo(52);
+        assertThat(result.stageMicrosPerUpdate()).containsOnlyKeys(SteadyRun.Stage.values());
+        assertThat(result.slowestTicksMs().values()).hasSize(4).allMatch(milliseconds -> milliseconds > 0);
     }
 
     @Test

@@ -1,10 +1,12 @@
 package com.dellwyn.skyline.bench.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.bench.engine.SweepWorker.Costs;
 import com.dellwyn.skyline.bench.engine.SweepWorker.Reply;
 import com.dellwyn.skyline.bench.engine.SweepWorker.Request;
+import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.bench.workload.WorkloadKind;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,8 +34,8 @@ final class SweepTest {
         Request request = createRequest(0, 0.0003, 2);
         List<Sweep.Draw> draws = new ArrayList<>();
 
-        Sweep.Summary summary =
-                Sweep.runDraws(request, List.of(11L, 12L, 13L), new Sweep.Limits(1, LONG_TIMEOUT, 256), draws::add);
+        Sweep.Summary summary = Sweep.runDraws(
+                request, List.of(11L, 12L, 13L), new WorkerPool.Limits(1, LONG_TIMEOUT, 256), draws::add);
 
         assertThat(summary.failedSeeds()).isEmpty();
         assertThat(summary.worstDraws()).extracting(Sweep.RankedDraw::seed).containsExactlyInAnyOrder(11L, 12L, 13L);
@@ -43,6 +45,33 @@ final class SweepTest {
                 Objects.requireNonNull(SweepWorker.runDraw(request.withSeed(11)).costs());
         assertThat(Objects.requireNonNull(draws.getFirst().costs()).entriesPerUpdate())
                 .isEqualTo(replayed.entriesPerUpdate());
+    }
+
+    @Test
+    void tableHasARowWithEveryStageForEachName() throws Exception {
+        List<String> lines = new ArrayList<>();
+
+        boolean isComplete = CostTable.printRows(
+                createRequest(1, 0.0005, 2),
+                List.of("highway", "surge"),
+                new WorkerPool.Limits(1, LONG_TIMEOUT, 256),
+                lines::add);
+
+        assertThat(isComplete).isTrue();
+        assertThat(lines).hasSize(4);
+        assertThat(lines.get(1)).contains("partition", "assembly", "evaluation", "moves");
+        assertThat(lines.get(2)).matches("highway([ |]+[0-9.]+){11} +12");
+        assertThat(lines.get(3)).startsWith("surge");
+    }
+
+    @Test
+    void tableRefusesAnUnknownRow() {
+        assertThatThrownBy(() -> CostTable.printRows(
+                        createRequest(1, 0.0005, 2),
+                        List.of("road"),
+                        new WorkerPool.Limits(1, LONG_TIMEOUT, 256),
+                        _ -> {}))
+                .hasMessageContainingAll("--rows", "'road'", "highway");
     }
 
     @Test
@@ -65,6 +94,6 @@ final class SweepTest {
     }
 
     private static Request createRequest(long seed, double scale, int measuredSeconds) {
-        return new Request(WorkloadKind.RANDOM, seed, scale, List.of(), SETTINGS, 1, measuredSeconds);
+        return new Request(new Workload(WorkloadKind.RANDOM, scale, seed), SETTINGS, 1, measuredSeconds);
     }
 }
