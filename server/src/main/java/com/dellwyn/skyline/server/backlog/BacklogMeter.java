@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.backlog;
 
+import com.dellwyn.skyline.server.phase.EnginePhases;
 import com.dellwyn.skyline.server.proto.Backlog;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class BacklogMeter {
     private static final double MIN_MAIN_SOURCE_SHARE = 1.0 / 3;
 
     private final LongSupplier nanoClock;
+    private final EnginePhases phases;
     private double[] inputSizes = new double[0];
     private long lastDecayNs;
     private long lastTimelyNs;
@@ -31,7 +33,8 @@ public final class BacklogMeter {
     private boolean hasStartedInput;
     private long startedArrivalNs;
 
-    public BacklogMeter(LongSupplier nanoClock) {
+    public BacklogMeter(LongSupplier nanoClock, EnginePhases phases) {
+        this.phases = phases;
         this.nanoClock = nanoClock;
         lastDecayNs = nanoClock.getAsLong();
         lastTimelyNs = lastDecayNs;
@@ -43,6 +46,9 @@ public final class BacklogMeter {
             hasQueuedInput = true;
             queuedArrivalNs = nanoClock.getAsLong();
             decayInputSizes(queuedArrivalNs);
+        }
+        if (phases.countInput()) {
+            phases.addSample(nanoClock.getAsLong());
         }
         if (partition >= inputSizes.length) {
             inputSizes = Arrays.copyOf(inputSizes, partition + 1);
@@ -57,12 +63,14 @@ public final class BacklogMeter {
             startedArrivalNs = queuedArrivalNs;
         }
         hasQueuedInput = false;
+        phases.startTick(nanoClock.getAsLong());
     }
 
     /** Must be called when the engine has applied the input that it took. */
     public synchronized void finishInput() {
         hasStartedInput = false;
         long nowNs = nanoClock.getAsLong();
+        phases.finishTick(nowNs);
         if (getAgeNs(nowNs) < LATE_AGE_NS) {
             lastTimelyNs = nowNs;
         }
@@ -81,6 +89,11 @@ public final class BacklogMeter {
                         .setAgeMs((int) TimeUnit.NANOSECONDS.toMillis(ageNs))
                         .addAllPartitions(listMainSources())
                         .build();
+    }
+
+    /** Must be called when the engine stops. */
+    public synchronized void close() {
+        phases.close();
     }
 
     private long getAgeNs(long nowNs) {

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.model.EngineTicks;
 import com.dellwyn.skyline.server.model.PoolParallelism;
+import com.dellwyn.skyline.server.phase.EnginePhases;
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.StreamInventory;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
@@ -81,7 +82,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         starvationEndNs = runtime.getMonotonicNs();
         this.partition = partition;
         this.term = term;
-        backlog = new BacklogMeter(runtime::getMonotonicNs);
+        backlog = new BacklogMeter(runtime::getMonotonicNs, EnginePhases.createForPartition(registry, partition));
         shippedCounter = registry.counter("skyline.candidate.changes.shipped");
         filteredCounter = registry.counter("skyline.candidate.changes.filtered");
         tickTimer = registry.timer("skyline.candidate.ticks");
@@ -130,6 +131,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     void stop() {
         isStopped = true;
         memory.close();
+        backlog.close();
     }
 
     void submit(Consumer<CandidateSource<Subscription>> task) {

@@ -17,6 +17,7 @@ import com.dellwyn.skyline.server.coordinator.log.CheckpointPacer;
 import com.dellwyn.skyline.server.coordinator.log.LogWriter;
 import com.dellwyn.skyline.server.coordinator.log.Standby;
 import com.dellwyn.skyline.server.coordinator.log.StandbyRegistry;
+import com.dellwyn.skyline.server.phase.EnginePhases;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.CompilerThrottle;
@@ -116,7 +117,9 @@ final class ZoneLifecycle {
         this.shared = shared;
         this.threads = threads;
         services = shared.services();
-        backlog = new BacklogMeter(services.runtime()::getMonotonicNs);
+        backlog = new BacklogMeter(
+                services.runtime()::getMonotonicNs,
+                EnginePhases.createForZone(services.meters(), ZoneKeys.formatName(key)));
         int partitionCount = services.views().get().getPartitionCount();
         memory = shared.admission().openAccount();
         // The first own cut of the zone, or its failure, would discard these standbys too.
@@ -220,6 +223,7 @@ final class ZoneLifecycle {
         enterState(ZoneState.STOPPED);
         shared.admission().closeAccount(key, memory);
         feed.unsubscribe();
+        backlog.close();
         closeReader();
         endLoading();
         log.closeStreams(hasFailed);

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.linecorp.armeria.common.HttpRequest;
@@ -27,12 +28,14 @@ final class ApiMetrics {
     private static final Pattern TIMED_ROUTES = Pattern.compile("/v1/(?!watch).*|/skyline\\.v1\\.Skyline/(?!Watch).*");
 
     private final MeterRegistry registry;
+    private final UpdateTimer updateTimer;
     private final Counter appliedCounter;
     private final Counter supersededCounter;
     private final Map<String, Counter> failedCountersByCode = new ConcurrentHashMap<>();
     private final Map<String, Timer> timersByRoute = new ConcurrentHashMap<>();
 
-    ApiMetrics(MeterRegistry registry) {
+    ApiMetrics(MeterRegistry registry, UpdateTimer updateTimer) {
+        this.updateTimer = updateTimer;
         this.registry = registry;
         appliedCounter = createCounter("applied", "OK");
         supersededCounter = createCounter("superseded", "OK");
@@ -48,6 +51,10 @@ final class ApiMetrics {
                     .thenAccept(log -> timer.record(log.totalDurationNanos(), TimeUnit.NANOSECONDS));
         }
         return delegate.serve(context, request);
+    }
+
+    UpdateTimer.Attempt startAttempt(UpdateRequest request) {
+        return updateTimer.startAttempt(request);
     }
 
     void countResults(UpdateResponse response) {

@@ -124,7 +124,7 @@ public final class GatewayRole implements AutoCloseable {
             registry.gauge(
                     "skyline.gateway.partial.command.bytes", partialCommands, PartialCommandBudget::getHeldByteCount);
             PageReadQueue pageReads = new PageReadQueue(runtime, eventLoops, registry);
-            ApiMetrics metrics = new ApiMetrics(registry);
+            ApiMetrics metrics = new ApiMetrics(registry, new UpdateTimer(runtime, registry, queries::trackDelivery));
             builder.decorator(metrics::serveTimed);
             RequestAdmission admission = new RequestAdmission(
                     () -> admin.getClusterLoad().getLag(),

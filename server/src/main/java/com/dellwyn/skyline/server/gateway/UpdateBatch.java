@@ -65,8 +65,13 @@ final class UpdateBatch {
     CompletableFuture<UpdateResponse> applyTo(
             Fleet fleet, ApiMetrics metrics, RequestAdmission admission, ServiceRequestContext context) {
         UpdateRequest request = decoded.build();
+        UpdateTimer.Attempt attempt = metrics.startAttempt(request);
         return admission
-                .runUpdates(context, request, fleet::guessPartition, fleet::applyUpdates)
+                .runUpdates(context, request, fleet::guessPartition, admitted -> {
+                    attempt.onAdmission();
+                    return fleet.applyUpdates(admitted);
+                })
+                .whenComplete((response, _) -> attempt.onResponse(response))
                 .thenApply(response -> response.getResultsList().stream().anyMatch(UpdateBatch::isRefused)
                         ? replaceRefusals(response, fleet.findInvalidUpdates(request))
                         : response)

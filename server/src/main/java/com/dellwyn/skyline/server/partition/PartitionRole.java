@@ -81,7 +81,8 @@ public final class PartitionRole implements AutoCloseable {
                 registry,
                 runtime);
         ExportCaptures exports = new ExportCaptures(runtime, dataDirectory, host.getDisk(), runtime.getMaxHeapBytes());
-        service = new PartitionService(partitions, exports, remotes, proposalExecutor, host.getExecutor(), runtime);
+        service = new PartitionService(
+                partitions, exports, remotes, proposalExecutor, host.getExecutor(), runtime, registry);
         TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeExpiredExports);
         TaskGuard.repeatTask(proposalExecutor, AgeMeter.SAMPLE_INTERVAL, () -> {
             partitions.values().forEach(HostedPartition::sampleAge);

@@ -44,6 +44,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -75,11 +76,12 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
             RemoteLeaders remotes,
             ScheduledExecutorService executor,
             Executor groupExecutor,
-            NodeRuntime runtime) {
+            NodeRuntime runtime,
+            MeterRegistry registry) {
         this.runtime = runtime;
         this.groupExecutor = groupExecutor;
         this.partitions = partitions;
-        this.batcher = new ProposalBatcher(executor, runtime);
+        this.batcher = new ProposalBatcher(executor, runtime, registry);
         this.exports = exports;
         this.remotes = remotes;
     }

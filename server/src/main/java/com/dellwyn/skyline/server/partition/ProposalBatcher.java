@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition;
 import com.dellwyn.skyline.server.partition.routing.Pacer;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.ClockRules;
+import com.dellwyn.skyline.server.phase.Phase;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Command;
@@ -14,6 +15,8 @@ import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.runtime.TickSchedule;
 import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import io.grpc.Status;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -23,6 +26,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,15 +45,23 @@ final class ProposalBatcher {
     private static final long MAX_PENDING_BYTES = 16 << 20;
 
     private record Submission(
-            HostedPartition target, UpdateBatch batch, int updateCount, Consumer<BatchReply> callback) {}
+            HostedPartition target,
+            UpdateBatch batch,
+            int updateCount,
+            long arrivalNs,
+            Consumer<BatchReply> callback) {}
 
     private final Queue<Submission> queue = new ConcurrentLinkedQueue<>();
     private final Map<Integer, AtomicLong> pendingBytesByPartition = new ConcurrentHashMap<>();
     private final NodeRuntime runtime;
     private final ScheduledExecutorService executor;
     private final Pacer pacer;
+    private final Timer waitHistogram;
+    private final Timer commitHistogram;
 
-    ProposalBatcher(ScheduledExecutorService executor, NodeRuntime runtime) {
+    ProposalBatcher(ScheduledExecutorService executor, NodeRuntime runtime, MeterRegistry registry) {
+        waitHistogram = Phase.PROPOSAL_WAIT.registerHistogram(registry);
+        commitHistogram = Phase.COMMIT.registerHistogram(registry);
         this.executor = executor;
         this.runtime = runtime;
         pacer = new Pacer(executor, TickSchedule::proposal, this::flushQueue, runtime);
@@ -71,7 +83,7 @@ final class ProposalBatcher {
         for (Operation operation : batch.getOperationsList()) {
             updateCount += Math.max(1, operation.getUpdatesCount());
         }
-        queue.add(new Submission(target, batch, updateCount, reply -> {
+        queue.add(new Submission(target, batch, updateCount, runtime.getMonotonicNs(), reply -> {
             pendingBytes.addAndGet(-batch.getSerializedSize());
             callback.accept(reply);
         }));
@@ -97,11 +109,11 @@ final class ProposalBatcher {
                     .add(submission);
             updateCount += submission.updateCount();
         }
-        submissionsByTarget.values().forEach(ProposalBatcher::proposeEntries);
+        submissionsByTarget.values().forEach(this::proposeEntries);
         return updateCount;
     }
 
-    private static void proposeEntries(List<Submission> submissions) {
+    private void proposeEntries(List<Submission> submissions) {
         int start = 0;
         int byteCount = 0;
         int updateCount = 0;
@@ -119,7 +131,10 @@ final class ProposalBatcher {
         proposeEntry(submissions.subList(start, submissions.size()));
     }
 
-    private static void proposeEntry(List<Submission> submissions) {
+    private void proposeEntry(List<Submission> submissions) {
+        long proposalNs = runtime.getMonotonicNs();
+        long arrivalNs = submissions.get(submissions.size() / 2).arrivalNs();
+        waitHistogram.record(proposalNs - arrivalNs, TimeUnit.NANOSECONDS);
         UpdateBatches.Builder batches = UpdateBatches.newBuilder();
         submissions.forEach(submission -> batches.addBatches(submission.batch()));
         HostedPartition target = submissions.getFirst().target();
@@ -127,6 +142,7 @@ final class ProposalBatcher {
         Tasks.observeFuture(
                 target.proposeCommand(command),
                 effects -> {
+                    commitHistogram.record(runtime.getMonotonicNs() - proposalNs, TimeUnit.NANOSECONDS);
                     String clockProblem = ClockRules.isUnconfirmed(command) ? target.describeClocks() : "";
                     Iterator<BatchResult> results = effects.getBatchResults().iterator();
                     submissions.forEach(submission -> submission

@@ -98,7 +98,11 @@ class RefusedUpdateTest {
     private CompletableFuture<UpdateResponse> sendUpdates(List<Update> updates) {
         return UpdateBatch.decodeProtobuf(
                         UpdateRequest.newBuilder().addAllUpdates(updates).build())
-                .applyTo(fleet, new ApiMetrics(registry), admission, context);
+                .applyTo(
+                        fleet,
+                        new ApiMetrics(registry, new UpdateTimer(process, registry, _ -> {})),
+                        admission,
+                        context);
     }
 
     private List<String> readErrorCodes(CompletableFuture<UpdateResponse> response) {

@@ -73,7 +73,8 @@ public final class QueryService implements AutoCloseable {
                 maxQueriesPerStream);
         registry.gauge("skyline.gateway.unsent.bytes", services.streamBudget(), StreamBudget::getHeldByteCount);
         this.explainer = new Explainer(fleet, services);
-        eventLoops.forEach(eventLoop -> loops.put(eventLoop, new WatchLoop(eventLoop, services)));
+        eventLoops.forEach(
+                eventLoop -> loops.put(eventLoop, new WatchLoop(eventLoop, services, new DeliveryMeter(registry))));
         // Probes of several gateways that arrive together share the leaders' rounds of messages.
         workers.execute(freshness::sendProbe);
         TaskGuard.repeatWhile(
@@ -106,13 +107,20 @@ public final class QueryService implements AutoCloseable {
 
     /** Cancelling the result closes the query. */
     public CompletableFuture<SkylineResponse> querySkyline(SkylineRequest request) {
-        ScheduledExecutorService eventLoop =
-                eventLoops.get(services.runtime().getRandom().nextInt(eventLoops.size()));
+        ScheduledExecutorService eventLoop = selectRandomEventLoop();
         return new OneShotQuery(request, services).execute(getLoop(eventLoop), eventLoop, workers);
     }
 
     public CompletableFuture<ExplainResponse> explainTruck(ExplainRequest request) {
         return CompletableFuture.supplyAsync(() -> explainer.explainTruck(request), workers);
+    }
+
+    /** Measures when a random standing query gets {@code update}. */
+    public void trackDelivery(SampledUpdate update) {
+        if (!isClosing && services.metrics().queryCount.get() > 0) {
+            ScheduledExecutorService eventLoop = selectRandomEventLoop();
+            eventLoop.execute(() -> getLoop(eventLoop).trackDelivery(update));
+        }
     }
 
     /** See {@link WatchedZones#measureAges}. Also returns empty while a partition is unreachable. */
@@ -161,6 +169,10 @@ public final class QueryService implements AutoCloseable {
         isClosed = true;
         loops.forEach((eventLoop, loop) -> CompletableFuture.runAsync(() -> TaskGuard.runLogged(loop::close), eventLoop)
                 .join());
+    }
+
+    private ScheduledExecutorService selectRandomEventLoop() {
+        return eventLoops.get(services.runtime().getRandom().nextInt(eventLoops.size()));
     }
 
     private WatchLoop getLoop(ScheduledExecutorService eventLoop) {

@@ -40,6 +40,7 @@ final class WatchLoop {
 
     private final WatchServices services;
     private final QueryRouter router;
+    private final DeliveryMeter deliveries;
     private final List<Set<WatchSession>> slots = new ArrayList<>();
     private final Set<WatchSession> retriedSessions = new LinkedHashSet<>();
 
@@ -57,7 +58,8 @@ final class WatchLoop {
     private long lagEndNanos;
     private long lastMaintenanceNanos;
 
-    WatchLoop(ScheduledExecutorService eventLoop, WatchServices services) {
+    WatchLoop(ScheduledExecutorService eventLoop, WatchServices services, DeliveryMeter deliveries) {
+        this.deliveries = deliveries;
         this.eventLoop = eventLoop;
         this.services = services;
         this.tasks = new SlicedExecutor(eventLoop, services::getMonotonicNs);
@@ -97,6 +99,20 @@ final class WatchLoop {
     long getHeartbeatNanos() {
         long heartbeatNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, 900 - 2 * FLUSH_INTERVAL_MS * flushFactor));
         return isLagging() ? Math.min(heartbeatNanos, WatchSession.KEEPALIVE_NANOS) : heartbeatNanos;
+    }
+
+    /** Times the delivery of {@code update} to a random session. */
+    void trackDelivery(SampledUpdate update) {
+        int sessionCount = slots.stream().mapToInt(Set::size).sum();
+        int index = services.runtime().getRandom().nextInt(Math.max(1, sessionCount));
+        for (Set<WatchSession> slot : slots) {
+            if (index < slot.size()) {
+                deliveries.addPair(
+                        update, slot.stream().skip(index).findFirst().orElseThrow(), services.getMonotonicNs());
+                return;
+            }
+            index -= slot.size();
+        }
     }
 
     void removeSession(WatchSession session) {
@@ -174,6 +190,7 @@ final class WatchLoop {
         int slotCount =
                 Math.clamp(Math.ceilDiv(nowNanos - lastTickNanos, 2 * TICK_NANOS * flushFactor), 1, slots.size());
         lastTickNanos = nowNanos;
+        deliveries.onTick(nowNanos);
         for (int count = 0; count < slotCount; count++) {
             flushSlotIndex = (flushSlotIndex + 1) % slots.size();
             slots.get(flushSlotIndex).forEach(session -> startFlush(session, nowNanos));
@@ -209,9 +226,10 @@ final class WatchLoop {
         }
     }
 
-    private static void writeBatch(WatchSession session) {
+    private void writeBatch(WatchSession session) {
         session.isWriteScheduled = false;
         runWrite(session, session::writeBatch);
+        deliveries.onWrite(session, services.getMonotonicNs());
     }
 
     /** A session that fails is closed: it may have lost changes, and must not stop the others. */

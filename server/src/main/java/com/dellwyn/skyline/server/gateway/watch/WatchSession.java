@@ -83,6 +83,11 @@ public final class WatchSession {
         return services.runtime();
     }
 
+    /** Returns the queries by their {@code sessionIndex}. The caller must not modify the list. */
+    List<Query> getQueries() {
+        return queries;
+    }
+
     /** Returns the query id that {@code command} names, or the empty string. */
     public static String getQueryId(WatchCommand command) {
         return switch (command.getCommandCase()) {
