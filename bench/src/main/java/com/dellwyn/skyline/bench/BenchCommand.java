@@ -1,7 +1,9 @@
 package com.dellwyn.skyline.bench;
 
 import com.dellwyn.skyline.bench.driver.BenchRun;
+import com.dellwyn.skyline.bench.driver.DriverRole;
 import com.dellwyn.skyline.bench.driver.RunSettings;
+import com.dellwyn.skyline.bench.driver.VerifierRun;
 import com.dellwyn.skyline.bench.measure.Report;
 import com.dellwyn.skyline.bench.measure.RunResult;
 import com.dellwyn.skyline.bench.overload.Overload;
@@ -68,7 +70,8 @@ public final class BenchCommand implements Callable<Integer> {
                 "--start-at",
                 "--one-shot-rate",
                 "--verify-from-feed",
-                "--overload");
+                "--overload",
+                "--role");
         refuseCombination("--start-file", "--start-at", "--fault");
         refuseCombination("--url", "--nodes", "--partitions", "--data-dir");
         // A second writer's updates reach the oracle only through the feed.
@@ -78,6 +81,9 @@ public final class BenchCommand implements Callable<Integer> {
         if (workload.shardCount() > 1 && target.urls.isEmpty()) {
             throw new IllegalArgumentException("--shard %s needs --url".formatted(load.shard));
         }
+        if (settings.role() != DriverRole.ALL && target.urls.isEmpty()) {
+            throw new IllegalArgumentException("--role %s needs --url".formatted(settings.role()));
+        }
         logMessage("workload %s, scale %s, seed %d".formatted(workload.kind(), workload.scale(), workload.seed()));
         if (!faults.names.isEmpty()) {
             return faults.runFaults(settings, target, this::logMessage)
@@ -86,13 +92,16 @@ public final class BenchCommand implements Callable<Integer> {
         RunResult result;
         try (OwnedCluster cluster = target.createCluster()) {
             Endpoints endpoints = target.createEndpoints(cluster == null ? target.urls : cluster.startNodes());
-            result = runLoad(settings, endpoints, overloads.createOverload(workload, endpoints, cluster));
+            result = settings.role() == DriverRole.VERIFY
+                    ? runVerifier(settings, endpoints)
+                    : runLoad(settings, endpoints, overloads.createOverload(workload, endpoints, cluster));
         }
-        int exitCode = new Report(result)
-                .printFields(
-                        printsJson,
-                        spec.commandLine().getOut(),
-                        spec.commandLine().getErr());
+        Report report = new Report(result);
+        if (settings.verifiesAnswers()) {
+            report.requireVerifiedAnswer();
+        }
+        int exitCode = report.printFields(
+                printsJson, spec.commandLine().getOut(), spec.commandLine().getErr());
         if (outputFile != null) {
             result.writeFile(outputFile);
         }
@@ -115,6 +124,14 @@ public final class BenchCommand implements Callable<Integer> {
                 BenchRun run = new BenchRun(settings, endpoints, transport, this::logMessage)) {
             run.prepareLoad();
             return run.measureLoad(load.awaitStartTime(settings, this::logMessage), overload);
+        }
+    }
+
+    private RunResult runVerifier(RunSettings settings, Endpoints endpoints) throws IOException, InterruptedException {
+        try (Transport transport = transportDecorator.apply(settings.protocol().openTransport(endpoints));
+                VerifierRun run = new VerifierRun(settings, endpoints, transport, this::logMessage)) {
+            run.prepareQueries();
+            return run.verifyAnswers(load.awaitStartTime(settings, this::logMessage));
         }
     }
 

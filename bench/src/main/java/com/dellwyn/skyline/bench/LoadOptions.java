@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench;
 
+import com.dellwyn.skyline.bench.driver.DriverRole;
 import com.dellwyn.skyline.bench.driver.RunSettings;
 import com.dellwyn.skyline.bench.transport.Protocol;
 import com.dellwyn.skyline.bench.workload.Variant;
@@ -88,6 +89,13 @@ final class LoadOptions {
             description = "Run slice I (from 0) of N drivers. Needs --url, --seed, and --start-at or --start-file.")
     String shard = "0/1";
 
+    @Option(
+            names = "--role",
+            paramLabel = "NAME",
+            description = "all, load (do not verify answers) or verify (only verify answers, beside the drivers)."
+                    + " Default: all.")
+    String roleName = DriverRole.ALL.toString();
+
     @Option(names = "--start-at", paramLabel = "UNIX_SECONDS", description = "The time at which the warm-up starts.")
     @Nullable
     Long startEpochSeconds;
@@ -130,7 +138,8 @@ final class LoadOptions {
                 toDuration(requireInRange("--duration", durationSeconds, 1, MAX_SECONDS)),
                 startEpochSeconds == null ? null : toStartTime("--start-at", startEpochSeconds),
                 verifiesFromFeed,
-                requireInRange("--one-shot-rate", oneShotsPerSecond, 0, 10_000));
+                requireInRange("--one-shot-rate", oneShotsPerSecond, 0, 10_000),
+                parseName("--role", roleName, DriverRole.values()));
     }
 
     /** Returns the time in the start file once it has one, or at once the time of --start-at or null without one. */

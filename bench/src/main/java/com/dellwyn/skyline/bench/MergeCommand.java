@@ -20,7 +20,7 @@ final class MergeCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec = CommandSpec.create();
 
-    @Parameters(paramLabel = "FILE", arity = "1..*", description = "One file per shard.")
+    @Parameters(paramLabel = "FILE", arity = "1..*", description = "One file per shard, and that of a verifier.")
     List<Path> files = List.of();
 
     @Option(names = "--json", description = "Print the result as one JSON object.")
@@ -33,6 +33,7 @@ final class MergeCommand implements Callable<Integer> {
             merged = merged.mergeWith(RunResult.readFile(file));
         }
         Report report = new Report(merged);
+        report.requireVerifiedAnswer();
         List<Integer> missingIndexes = IntStream.range(0, merged.parameters().shardCount())
                 .boxed()
                 .filter(Predicate.not(merged.shardIndexes()::contains))

@@ -87,6 +87,36 @@ class BenchCommandTest {
     }
 
     @Test
+    void separateVerifierVerifiesForADriverThatDoesNot(@TempDir Path directory) throws IOException {
+        String options = "--workload independent --start-at " + (Instant.now().getEpochSecond() + 8);
+        String[] files = {
+            directory.resolve("load.json").toString(),
+            directory.resolve("verify.json").toString()
+        };
+        CompletableFuture<CommandOutput> driver = CompletableFuture.supplyAsync(
+                () -> runBench(new BenchCommand(), options + " --role load --output", files[0]),
+                task -> new Thread(task).start());
+        assertVerified(runBench(new BenchCommand(), options + " --role verify --output", files[1]));
+        assertThat(driver.join().exitCode()).as(driver.join().err()).isZero();
+
+        assertThat(CommandOutput.runCommand(new MergeCommand(), "--json", files[0])
+                        .err())
+                .contains("answers_verified is 0");
+        CommandOutput merged = CommandOutput.runCommand(new MergeCommand(), "--json", files);
+        assertVerified(merged);
+        assertThat(merged.getNumber("answers_verified")).isEqualTo(60);
+        assertThat(merged.getNumber("query_count")).isEqualTo(60);
+    }
+
+    @Test
+    void separateVerifierFailsOnAWrongAnswer() throws IOException {
+        CommandOutput output =
+                runBench(new BenchCommand(DisplacingTransport::new), "--workload anticorrelated --role verify");
+        assertThat(output.getNumber("answers_wrong")).isPositive();
+        assertThat(output.exitCode()).isEqualTo(1);
+    }
+
+    @Test
     void startFileSetsTheStartTime(@TempDir Path directory) throws IOException {
         Path startFile = directory.resolve("start");
         Files.writeString(startFile, (Instant.now().getEpochSecond() - 1_000) + "\n");

@@ -3,7 +3,6 @@ package com.dellwyn.skyline.bench.driver;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.bench.measure.EndToEndTracker;
 import com.dellwyn.skyline.bench.measure.Figure;
-import com.dellwyn.skyline.bench.measure.FreshnessTracker;
 import com.dellwyn.skyline.bench.measure.Latency;
 import com.dellwyn.skyline.bench.measure.Measurement;
 import com.dellwyn.skyline.bench.measure.RunResult;
@@ -16,28 +15,25 @@ import com.dellwyn.skyline.bench.verify.FeedHistory;
 import com.dellwyn.skyline.bench.verify.FleetHistory;
 import com.dellwyn.skyline.bench.verify.Verifier;
 import com.dellwyn.skyline.bench.workload.FleetGenerator;
-import com.dellwyn.skyline.bench.workload.Variant;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.client.SkylineClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One driver's run against a cluster: {@link #prepareLoad}, then {@link #measureLoad}. Shard 0 also verifies answers
- * and reads the servers' metrics.
+ * One driver's run against a cluster: {@link #prepareLoad}, then {@link #measureLoad}. Shard 0 also reads the servers' metrics,
+ * and verifies answers unless a {@link VerifierRun} does.
  */
 public final class BenchRun implements AutoCloseable {
-    private static final double SAMPLED_UPDATES_PER_SECOND = 200;
-    private static final Duration START_MARGIN = Duration.ofMillis(200);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -63,10 +59,10 @@ public final class BenchRun implements AutoCloseable {
         client = new SkylineClient(endpoints.createClientOptions());
         StatusResponse status = client.getStatus();
         partitionCount = status.getPartitionsCount();
-        if (workload.shardIndex() != 0) {
+        if (!settings.verifiesAnswers()) {
             history = null;
         } else if (settings.verifiesFromFeed() || workload.shardCount() > 1 || ClusterMonitor.countTrucks(status) > 0) {
-            history = new FeedHistory(client);
+            history = new FeedHistory(List.of(client));
         } else {
             history = new AcknowledgedHistory(partitionCount);
         }
@@ -102,7 +98,7 @@ public final class BenchRun implements AutoCloseable {
         Verifier verifier = history == null ? null : new Verifier(history, queries.getHeldAnswers(), log);
         Timeline timeline = createTimeline(startTime);
         var newQueries = new NewQueryLoad(workload, timeline, events);
-        var sampler = new ProgressSampler(verifier == null ? null : monitor, queries, log);
+        var sampler = new ProgressSampler(workload.shardIndex() == 0 ? monitor : null, queries, log);
         try (Scheduler scheduler = new Scheduler(timeline)) {
             queries.startMoves(scheduler, timeline);
             updates.startStream(scheduler, timeline);
@@ -173,28 +169,12 @@ public final class BenchRun implements AutoCloseable {
     }
 
     private Timeline createTimeline(@Nullable Instant startTime) {
-        Instant now = Instant.now();
-        Instant earliestStart = now.plus(START_MARGIN);
-        Instant requestedStart = startTime == null ? earliestStart : startTime;
-        Instant start = requestedStart.isBefore(earliestStart) ? earliestStart : requestedStart;
+        Timeline timeline = settings.createTimeline(startTime, workload, partitionCount);
+        Instant loadStart = Instant.now().plusNanos(timeline.getLoadStartNanos() - System.nanoTime());
         figures.put(
                 Figure.START_DELAY_SECONDS,
-                Duration.between(requestedStart, start).toMillis() / 1e3);
-        long startNanos = System.nanoTime() + Duration.between(now, start).toNanos();
-        Measurement warmup = createWindow(startNanos, settings.warmup());
-        return new Timeline(warmup, createWindow(warmup.getEndNanos(), settings.duration()));
-    }
-
-    private Measurement createWindow(long startNanos, Duration duration) {
-        double sampleProbability = SAMPLED_UPDATES_PER_SECOND / workload.getUpdatesPerSecond();
-        long endNanos = startNanos + duration.toNanos();
-        int queryCount = workload.getQueryCount();
-        return new Measurement(
-                startNanos,
-                endNanos,
-                new FreshnessTracker(partitionCount, queryCount, sampleProbability, System::nanoTime),
-                new EndToEndTracker(
-                        startNanos, endNanos, partitionCount, queryCount, sampleProbability, System::nanoTime));
+                startTime == null ? 0 : Duration.between(startTime, loadStart).toMillis() / 1e3);
+        return timeline;
     }
 
     private void waitUntilDrained(BooleanSupplier isDrained) throws InterruptedException {
@@ -229,17 +209,9 @@ public final class BenchRun implements AutoCloseable {
                     latency,
                     RunResult.encodeHistogram(window.getRecorder(latency).getTotal()));
         }
-        var parameters = new RunResult.Parameters(
-                workload.kind().toString(),
-                workload.variants().stream().map(Variant::toString).collect(Collectors.toSet()),
-                workload.scale(),
-                workload.seed(),
-                settings.protocol().toString(),
-                settings.duration().toMillis() / 1e3,
-                workload.shardCount());
         return new RunResult(
                 RunResult.FORMAT_VERSION,
-                parameters,
+                settings.createParameters(),
                 Set.of(workload.shardIndex()),
                 figures,
                 histograms,

@@ -85,8 +85,11 @@ public final class Report {
                 addFailure("%s is %.0f, expected 0".formatted(toFieldName(figure), result.getFigure(figure)));
             }
         }
-        // Shard 0 verifies for the whole run.
-        if (result.shardIndexes().contains(0) && result.getFigure(Figure.ANSWERS_VERIFIED) == 0) {
+    }
+
+    /** Makes a result without a verified answer a failure. */
+    public void requireVerifiedAnswer() {
+        if (result.getFigure(Figure.ANSWERS_VERIFIED) == 0) {
             addFailure("answers_verified is 0, expected at least 1");
         }
     }

@@ -27,6 +27,9 @@ public record RunResult(
         Lateness lateness) {
     public static final int FORMAT_VERSION = 2;
 
+    /** The shard index of a process that only verifies answers. */
+    public static final int VERIFIER_INDEX = -1;
+
     /** What all shards of a run have in common. */
     public record Parameters(
             String workload,

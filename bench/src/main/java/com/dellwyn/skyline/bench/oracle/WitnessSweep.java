@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Drops each truck that has a witness for one pickup: another truck that is no worse in price, rating and hours, and
@@ -13,6 +15,8 @@ import java.util.function.ToIntFunction;
  * dominates, the witness dominates with certainty, so dropping it changes no other probability.
  */
 final class WitnessSweep {
+    private static final int MIN_PARALLEL_TRUCK_COUNT = 100_000;
+
     private final int[] ratings;
     private final int[] hours;
     /** Entry [r][h] is the lowest price of the witnesses with at least ratings[r] and hours[h]. */
@@ -32,7 +36,10 @@ final class WitnessSweep {
         // A key is a distance in the upper 32 bits and an index into trucks in the lower 32 bits.
         long[] nearestKeys = new long[trucks.size()];
         long[] farthestKeys = new long[trucks.size()];
-        for (int index = 0; index < trucks.size(); index++) {
+        // A caller opts in to more threads by running in a fork/join pool.
+        boolean isParallel = trucks.size() >= MIN_PARALLEL_TRUCK_COUNT && ForkJoinTask.inForkJoinPool();
+        IntStream indexes = IntStream.range(0, trucks.size());
+        (isParallel ? indexes.parallel() : indexes).forEach(index -> {
             OracleTruck truck = trucks.get(index);
             long nearest = Long.MAX_VALUE;
             long farthest = 0;
@@ -43,8 +50,12 @@ final class WitnessSweep {
             }
             nearestKeys[index] = (long) Math.sqrt((double) nearest) << 32 | index;
             farthestKeys[index] = (long) Math.sqrt((double) farthest) << 32 | index;
+        });
+        if (isParallel) {
+            Arrays.parallelSort(nearestKeys);
+        } else {
+            Arrays.sort(nearestKeys);
         }
-        Arrays.sort(nearestKeys);
 
         WitnessSweep sweep = new WitnessSweep(trucks);
         PriorityQueue<Long> pendingWitnessKeys = new PriorityQueue<>();

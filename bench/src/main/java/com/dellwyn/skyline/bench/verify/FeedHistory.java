@@ -7,6 +7,7 @@ import com.dellwyn.skyline.bench.oracle.Oracle;
 import com.dellwyn.skyline.client.SkylineClient;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -24,13 +25,14 @@ public final class FeedHistory implements FleetHistory {
     private static final int MAX_EMPTY_POLL_COUNT = 500;
     private static final int MAX_PENDING_PAGE_COUNT = 8;
 
-    private final SkylineClient client;
+    private final List<SkylineClient> clients;
     private Oracle oracle = new Oracle();
     private long[] cut = {};
     private boolean isConsistent;
 
-    public FeedHistory(SkylineClient client) {
-        this.client = client;
+    /** The partitions' feeds are divided among {@code clients}. */
+    public FeedHistory(List<SkylineClient> clients) {
+        this.clients = clients;
     }
 
     @Override
@@ -38,7 +40,7 @@ public final class FeedHistory implements FleetHistory {
         Oracle target = new Oracle();
         oracle = target;
         Queue<CompletableFuture<Void>> pendingPages = new ArrayDeque<>();
-        client.exportFleet(page -> {
+        clients.getFirst().exportFleet(page -> {
             cut = Cuts.toArray(page.getCutList());
             pendingPages.add(
                     CompletableFuture.runAsync(() -> page.getTrucksList().forEach(target::applyUpdate)));
@@ -77,7 +79,7 @@ public final class FeedHistory implements FleetHistory {
     private void applyFeed(int partition, long from, long to, Map<String, Long> versions, Oracle target) {
         int emptyPollCount = 0;
         for (long after = from; after < to; ) {
-            ChangesResponse page = client.getChanges(partition, after);
+            ChangesResponse page = clients.get(partition % clients.size()).getChanges(partition, after);
             for (Change change : page.getChangesList()) {
                 if (change.getSequence() <= to) {
                     versions.compute(change.getTruckId(), (_, version) -> {

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Compares sampled answers with the oracle at their cuts. One thread calls {@link #verifyNextAnswer}. */
+/** Compares sampled answers with the oracle at their cuts. One thread selects samples, and one verifies them. */
 public final class Verifier {
     private static final int ONE_SHOT_INTERVAL = 8;
     private static final int MAX_LOGGED_ANSWERS = 10;
@@ -28,7 +28,7 @@ public final class Verifier {
     private final AtomicLong wrongCount = new AtomicLong();
     private final AtomicLong skippedCount = new AtomicLong();
     private final AtomicLong memberCount = new AtomicLong();
-    private long lastOneShotIndex;
+    private long samplesSinceOneShot;
 
     public Verifier(FleetHistory history, List<HeldAnswer> heldAnswers, Consumer<String> log) {
         this.history = history;
@@ -43,16 +43,21 @@ public final class Verifier {
 
     /** Verifies one answer, unless the selected one is older than the history's cut. */
     public void verifyNextAnswer() {
-        selectSample(history.getCut()).ifPresent(sample -> {
-            Optional<Oracle> fleet;
-            try {
-                fleet = history.advanceTo(Cuts.toArray(sample.cut()));
-            } catch (RuntimeException e) {
-                log.accept("cannot rebuild the fleet at a sampled cut: " + e);
-                fleet = Optional.empty();
-            }
-            fleet.ifPresentOrElse(oracle -> compareSample(sample, oracle), skippedCount::incrementAndGet);
-        });
+        selectSample(history.getCut()).ifPresent(this::verifySample);
+    }
+
+    /** Verifies a sample, or counts it as skipped if the fleet at its cut is unknown. */
+    public void verifySample(AnswerSample sample) {
+        long[] cut = Cuts.toArray(sample.cut());
+        Optional<Oracle> fleet;
+        try {
+            // After a failure the history starts again from a later cut.
+            fleet = Cuts.includesCut(cut, history.getCut()) ? history.advanceTo(cut) : Optional.empty();
+        } catch (RuntimeException e) {
+            log.accept("cannot rebuild the fleet at a sampled cut: " + e);
+            fleet = Optional.empty();
+        }
+        fleet.ifPresentOrElse(oracle -> compareSample(sample, oracle), skippedCount::incrementAndGet);
     }
 
     public Map<Figure, Long> getCounts() {
@@ -63,19 +68,25 @@ public final class Verifier {
                 Figure.VERIFIED_MEMBERS, memberCount.get());
     }
 
-    /** Half of the samples come from queries that moved since their previous sample, if there are any. */
-    private Optional<AnswerSample> selectSample(long[] minCut) {
+    /**
+     * Returns an answer whose cut includes {@code minCut}, or empty. Half of the samples come from queries that moved
+     * since their previous sample, if there are any.
+     */
+    public Optional<AnswerSample> selectSample(long[] minCut) {
         AnswerSample oneShot = latestOneShot.getAndSet(null);
         if (oneShot != null
-                && verifiedCount.get() >= lastOneShotIndex + ONE_SHOT_INTERVAL
+                && samplesSinceOneShot >= ONE_SHOT_INTERVAL - 1
                 && Cuts.includesCut(Cuts.toArray(oneShot.cut()), minCut)) {
-            lastOneShotIndex = verifiedCount.get();
+            samplesSinceOneShot = 0;
             return Optional.of(oneShot);
         }
         List<HeldAnswer> moved =
                 heldAnswers.stream().filter(HeldAnswer::hasMovedSinceSample).toList();
         List<HeldAnswer> choices = !moved.isEmpty() && random.nextBoolean() ? moved : heldAnswers;
-        return choices.get(random.nextInt(choices.size())).takeSample(minCut);
+        Optional<AnswerSample> sample =
+                choices.get(random.nextInt(choices.size())).takeSample(minCut);
+        samplesSinceOneShot += sample.isPresent() ? 1 : 0;
+        return sample;
     }
 
     private void compareSample(AnswerSample sample, Oracle oracle) {
