@@ -71,7 +71,8 @@ public final class BenchCommand implements Callable<Integer> {
                 "--one-shot-rate",
                 "--verify-from-feed",
                 "--overload",
-                "--role");
+                "--role",
+                "--rate-factors");
         refuseCombination("--start-file", "--start-at", "--fault");
         refuseCombination("--url", "--nodes", "--partitions", "--data-dir");
         // A second writer's updates reach the oracle only through the feed.

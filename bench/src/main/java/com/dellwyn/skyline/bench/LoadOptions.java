@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.bench;
 
 import com.dellwyn.skyline.bench.driver.DriverRole;
+import com.dellwyn.skyline.bench.driver.RateSteps;
 import com.dellwyn.skyline.bench.driver.RunSettings;
 import com.dellwyn.skyline.bench.transport.Protocol;
 import com.dellwyn.skyline.bench.workload.Variant;
@@ -26,6 +27,8 @@ import picocli.CommandLine.Option;
 final class LoadOptions {
     private static final Pattern SHARD_PATTERN = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
     private static final double MAX_SECONDS = 86_400;
+    private static final double MIN_RATE_FACTOR = 0.001;
+    private static final double MAX_RATE_FACTOR = 1_000;
     private static final Duration START_FILE_POLL_INTERVAL = Duration.ofMillis(100);
 
     @Option(
@@ -47,6 +50,15 @@ final class LoadOptions {
 
     @Option(names = "--warmup", paramLabel = "SECONDS", description = "Load before the measured time. Default: 15.")
     double warmupSeconds = 15;
+
+    @Option(
+            names = "--rate-factors",
+            paramLabel = "X",
+            split = ",",
+            description =
+                    "Multiply the update rate: by the last factor in the measured time, and by the others in equal"
+                            + " parts of the warm-up. Default: 1.")
+    List<Double> rateFactors = List.of(1.0);
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: a random one, which is printed.")
     @Nullable
@@ -131,6 +143,12 @@ final class LoadOptions {
             throw new IllegalArgumentException(
                     "--shard %s needs --seed and --start-at or --start-file".formatted(shard));
         }
+        for (double factor : rateFactors) {
+            if (!(factor >= MIN_RATE_FACTOR && factor <= MAX_RATE_FACTOR)) {
+                throw new IllegalArgumentException("--rate-factors has %s, but each must be in [%s, %s]"
+                        .formatted(factor, MIN_RATE_FACTOR, MAX_RATE_FACTOR));
+            }
+        }
         return new RunSettings(
                 workload,
                 parseName("--protocol", protocolName, Protocol.values()),
@@ -139,7 +157,8 @@ final class LoadOptions {
                 startEpochSeconds == null ? null : toStartTime("--start-at", startEpochSeconds),
                 verifiesFromFeed,
                 requireInRange("--one-shot-rate", oneShotsPerSecond, 0, 10_000),
-                parseName("--role", roleName, DriverRole.values()));
+                parseName("--role", roleName, DriverRole.values()),
+                new RateSteps(rateFactors, toDuration(warmupSeconds)));
     }
 
     /** Returns the time in the start file once it has one, or at once the time of --start-at or null without one. */

@@ -68,7 +68,7 @@ public final class BenchRun implements AutoCloseable {
         }
         monitor = new ClusterMonitor(endpoints);
         events = new EventLog(log);
-        updates = new UpdateLoad(new FleetGenerator(workload), transport, history, events);
+        updates = new UpdateLoad(new FleetGenerator(workload), settings.rates(), transport, history, events);
         queries = new QueryLoad(workload, history != null, events);
     }
 
@@ -209,6 +209,9 @@ public final class BenchRun implements AutoCloseable {
                     latency,
                     RunResult.encodeHistogram(window.getRecorder(latency).getTotal()));
         }
+        histograms.put(
+                Latency.INITIAL_SUBSCRIBE,
+                RunResult.encodeHistogram(queries.getInitialLatencies().getTotal()));
         return new RunResult(
                 RunResult.FORMAT_VERSION,
                 settings.createParameters(),

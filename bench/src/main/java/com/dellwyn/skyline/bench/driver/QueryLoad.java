@@ -2,6 +2,7 @@ package com.dellwyn.skyline.bench.driver;
 
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.bench.measure.FreshnessTracker;
+import com.dellwyn.skyline.bench.measure.LatencyRecorder;
 import com.dellwyn.skyline.bench.measure.Timeline;
 import com.dellwyn.skyline.bench.transport.Requests;
 import com.dellwyn.skyline.bench.transport.Transport;
@@ -30,6 +31,7 @@ final class QueryLoad {
     private final List<DrivenQuery> queries = new ArrayList<>();
     private final List<Transport.QueryHandle> handles = new ArrayList<>();
     private final List<HeldAnswer> heldAnswers = new ArrayList<>();
+    private final LatencyRecorder initialLatencies = new LatencyRecorder();
 
     QueryLoad(Workload workload, boolean holdsAnswers, EventLog events) {
         this.workload = workload;
@@ -61,7 +63,11 @@ final class QueryLoad {
                 connections.add(transport.openConnection());
             }
             DrivenQuery query = queries.get(index);
-            query.getFirstAnswer().thenRun(capacity::release);
+            long startNanos = System.nanoTime();
+            query.getFirstAnswer().thenRun(() -> {
+                initialLatencies.recordNanos(System.nanoTime() - startNanos);
+                capacity.release();
+            });
             handles.add(connections.getLast().subscribe(Requests.toRequest(subscriptions.get(index)), query));
         }
         acquirePermits(capacity, MAX_PENDING_SUBSCRIPTIONS);
@@ -91,6 +97,10 @@ final class QueryLoad {
 
     void stopMeasuring() {
         queries.forEach(DrivenQuery::stopMeasuring);
+    }
+
+    LatencyRecorder getInitialLatencies() {
+        return initialLatencies;
     }
 
     List<HeldAnswer> getHeldAnswers() {

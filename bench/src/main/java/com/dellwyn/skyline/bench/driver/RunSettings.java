@@ -28,7 +28,8 @@ public record RunSettings(
         @Nullable Instant startTime,
         boolean verifiesFromFeed,
         double oneShotsPerSecond,
-        DriverRole role) {
+        DriverRole role,
+        RateSteps rates) {
     private static final double SAMPLED_UPDATES_PER_SECOND = 200;
     private static final Duration START_MARGIN = Duration.ofMillis(200);
 

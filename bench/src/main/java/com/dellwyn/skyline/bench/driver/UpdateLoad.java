@@ -23,14 +23,21 @@ final class UpdateLoad {
     private static final int MAX_PENDING_UPDATES = 100_000;
 
     private final FleetGenerator generator;
+    private final RateSteps rates;
     private final Transport transport;
     private final @Nullable FleetHistory history;
     private final EventLog events;
     private final Semaphore capacity = new Semaphore(MAX_PENDING_UPDATES);
     private volatile long lastScheduledNanos = Long.MIN_VALUE;
 
-    UpdateLoad(FleetGenerator generator, Transport transport, @Nullable FleetHistory history, EventLog events) {
+    UpdateLoad(
+            FleetGenerator generator,
+            RateSteps rates,
+            Transport transport,
+            @Nullable FleetHistory history,
+            EventLog events) {
         this.generator = generator;
+        this.rates = rates;
         this.transport = transport;
         this.history = history;
         this.events = events;
@@ -55,7 +62,7 @@ final class UpdateLoad {
     void startStream(Scheduler scheduler, Timeline timeline) {
         long startEpochMs = System.currentTimeMillis()
                 + TimeUnit.NANOSECONDS.toMillis(timeline.getLoadStartNanos() - System.nanoTime());
-        scheduler.startStream("updates", generator::getNextUpdateSeconds, scheduledNanos -> {
+        scheduler.startStream("updates", this::getNextUpdateSeconds, scheduledNanos -> {
             lastScheduledNanos = scheduledNanos;
             Measurement window = timeline.selectWindow(scheduledNanos);
             EndToEndTracker.PendingUpdate pending = window.onUpdateScheduled(scheduledNanos);
@@ -81,7 +88,7 @@ final class UpdateLoad {
     /** After the stream has ended, counts the updates of the measured window that were never sent, with their age. */
     void recordUnsentUpdates(Timeline timeline) {
         while (true) {
-            long scheduledNanos = timeline.getLoadStartNanos() + (long) (generator.getNextUpdateSeconds() * 1e9);
+            long scheduledNanos = timeline.getLoadStartNanos() + (long) (getNextUpdateSeconds() * 1e9);
             if (scheduledNanos >= timeline.measured().getEndNanos()) {
                 return;
             }
@@ -95,6 +102,10 @@ final class UpdateLoad {
     void awaitResults() {
         capacity.acquireUninterruptibly(MAX_PENDING_UPDATES);
         capacity.release(MAX_PENDING_UPDATES);
+    }
+
+    private double getNextUpdateSeconds() {
+        return rates.toLoadSeconds(generator.getNextUpdateSeconds());
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The transport's future never completes exceptionally.

@@ -8,6 +8,8 @@ public enum Latency {
     MOVE,
     SUBSCRIBE,
     ONE_SHOT,
+    /** From the subscription of a standing query, before the load, until its first answer. */
+    INITIAL_SUBSCRIBE,
     /** From the scheduled time of an operation until the driver passes it to the transport. */
     DRIVER_LAG
 }
