@@ -224,6 +224,13 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
                         .setThrough(gap.get().getBefore())
                         .build();
             }
+            long recoverySequence = hosted.getRestarts().getRecoverySequence(request.getPartition());
+            if (request.getAfter() < recoverySequence) {
+                return FeedPage.newBuilder()
+                        .setCoverage(FeedPage.Coverage.RECOVERED)
+                        .setThrough(recoverySequence)
+                        .build();
+            }
             if (sequence > request.getAfter()) {
                 return request.getProbe()
                         ? FeedPage.newBuilder().setThrough(sequence).build()

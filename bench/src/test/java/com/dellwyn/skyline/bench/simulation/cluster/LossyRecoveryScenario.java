@@ -79,6 +79,7 @@ final class LossyRecoveryScenario {
         });
         simulation.runFor(LOAD_DURATION);
         int partition = selectPartition();
+        long earlySequence = requests.getAcknowledgedCut()[partition];
         long lostSequence = loseEntries(loss, partition);
         simulation.requireWithin(TIMEOUT, "no recovery", cluster::findPendingWork);
         startWatchers(List.of(4, 5));
@@ -88,18 +89,33 @@ final class LossyRecoveryScenario {
             simulation.runFor(LOAD_DURATION);
             checkIdleCluster();
         }
+        assertCursorIsRefused(partition, lostSequence);
+        if (loss != Loss.ROLLBACK) {
+            // A consumer that was behind would otherwise keep the trucks that were lost with their handoff.
+            assertCursorIsRefused(partition, earlySequence);
+        }
+        assertThat(readChanges(partition, requests.getAcknowledgedCut()[partition] - 1))
+                .isCompleted();
+        watchers.forEach(WatchClient::stop);
+        history.queries.forEach(LossyRecoveryScenario::checkMonotonicCuts);
+        assertThat(violations.getDescriptions()).isEmpty();
+    }
+
+    private void assertCursorIsRefused(int partition, long after) {
+        CompletableFuture<ChangesResponse> page = readChanges(partition, after);
+        assertThat(page).as("the changes after %d", after).isCompletedExceptionally();
+        assertThat(Status.fromThrowable(page.exceptionNow()).getCode()).isEqualTo(Status.Code.OUT_OF_RANGE);
+    }
+
+    private CompletableFuture<ChangesResponse> readChanges(int partition, long after) {
         CompletableFuture<ChangesResponse> page = cluster.getNode(1)
                 .getFleet()
                 .getChanges(ChangesRequest.newBuilder()
                         .setPartition(partition)
-                        .setAfter(lostSequence)
+                        .setAfter(after)
                         .build());
         waitUntil("a feed page", page::isDone);
-        assertThat(page).as("the changes after a lost sequence").isCompletedExceptionally();
-        assertThat(Status.fromThrowable(page.exceptionNow()).getCode()).isEqualTo(Status.Code.OUT_OF_RANGE);
-        watchers.forEach(WatchClient::stop);
-        history.queries.forEach(LossyRecoveryScenario::checkMonotonicCuts);
-        assertThat(violations.getDescriptions()).isEmpty();
+        return page;
     }
 
     private void startWatchers(List<Integer> gatewayIds) {

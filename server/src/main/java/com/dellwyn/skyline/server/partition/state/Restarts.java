@@ -116,6 +116,11 @@ public final class Restarts {
         return state.getRepairSequence();
     }
 
+    /** Returns the sequence at which the last repair of {@code partition}, which is this one, began, or 0. Thread-safe. */
+    public long getRecoverySequence(int partition) {
+        return Math.max(getRepairSequence(), getFencedSequence(partition));
+    }
+
     public boolean isRepairing() {
         return getRepairSequence() != 0;
     }
