@@ -84,6 +84,11 @@ final class PeerTimeouts {
         peer.lastSenderTimeMs = batch.getSenderTimeMs();
     }
 
+    /** The messages of an election are too far apart for {@link #onBatch} to measure a round trip. */
+    void recordVoteDelay(int nodeId, long delayMs, long nowMs) {
+        peers.computeIfAbsent(nodeId, _ -> new Peer(nowMs)).timeout.recordDelay(delayMs, nowMs);
+    }
+
     /** The end of a process closes its stream, so a killed node is always replaced after the minimum timeout. */
     void onStreamEnded(int nodeId) {
         peers.remove(nodeId);

@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.replication.KnownVoters;
 import com.dellwyn.skyline.server.replication.Positions;
 import com.dellwyn.skyline.server.replication.RejoinGate;
 import io.microraft.RaftEndpoint;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftGroupMembersState;
@@ -23,6 +24,7 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
 import java.io.IOException;
@@ -63,6 +65,8 @@ final class ReplicaLink implements Transport {
     private final Map<Integer, HistoryStatus> followerHistories = new ConcurrentHashMap<>();
 
     private long liveLeaderUntilMs;
+    private int voteRequestTerm;
+    private long voteRequestTimeMs;
 
     /** The request that MicroRaft is handling. */
     private RaftEnvelope.Append currentAppend = RaftEnvelope.Append.getDefaultInstance();
@@ -97,6 +101,14 @@ final class ReplicaLink implements Transport {
                         group.getLog().getState(),
                         host.loop().getTimeMs())) {
             return;
+        }
+        if (envelope.getVoteResult().getGranted()
+                && !envelope.getVoteResult().getPreVote()
+                && envelope.getTerm() == voteRequestTerm
+                && group.getState().role() == RaftRole.CANDIDATE) {
+            // On a slow link, a new leader would otherwise step down before its first append is answered.
+            long nowMs = host.loop().getTimeMs();
+            host.timeouts().recordVoteDelay(senderNodeId, nowMs - voteRequestTimeMs, nowMs);
         }
         switch (envelope.getBodyCase()) {
             case APPEND -> onAppend(senderNodeId, envelope);
@@ -169,6 +181,10 @@ final class ReplicaLink implements Transport {
                                 NodeEndpoint.toNodeIds(group.getState().votingMembers()),
                                 host.loop().getTimeMs()))) {
             return;
+        }
+        if (message instanceof VoteRequest request) {
+            voteRequestTerm = request.getTerm();
+            voteRequestTimeMs = host.loop().getTimeMs();
         }
         if (message instanceof PreVoteResponse response && response.isGranted()) {
             arbiter.onPreVoteGranted(host.loop().getTimeMs());
