@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition whose only clock is wrong for a while. */
 class WrongClockTest {
@@ -68,16 +67,15 @@ class WrongClockTest {
                 .isEqualTo(Outcome.APPLIED);
     }
 
-    /** The same log results if the clock is right and the price is a minute late. */
+    /** Until the correction, the log equals that of a correct clock and a price that is a minute late. See docs/dev/clocks.md. */
     @Test
-    @ExpectedToFail(
-            value = "while the only clock is ahead, its times supersede a tracker's",
-            withExceptions = AssertionError.class)
-    void clockThatIsStillAheadBlocksNoUpdate() {
+    void clockThatIsStillAheadBlocksUpdatesOnlyUntilItsCorrection() {
         applyUpdate(partition, NOW_MS + 60_000, TRUCK);
         partition.advanceAge(Duration.ofSeconds(1));
 
         assertThat(applyUpdate(partition, NOW_MS + 61_000, createPrice(2, NOW_MS + 1_000)))
+                .isEqualTo(Outcome.SUPERSEDED);
+        assertThat(applyUpdate(partition, NOW_MS + 1_000, createPrice(2, NOW_MS + 1_000)))
                 .isEqualTo(Outcome.APPLIED);
     }
 

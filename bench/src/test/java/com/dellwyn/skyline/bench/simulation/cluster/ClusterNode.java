@@ -128,6 +128,10 @@ final class ClusterNode {
         return environment.registry().get(counterName).counter().count();
     }
 
+    double getGaugeValue(String gaugeName) {
+        return environment.registry().get(gaugeName).gauge().value();
+    }
+
     boolean hasRejoined() {
         return process.isAlive()
                 && !process.isPaused()

@@ -51,10 +51,15 @@ final class ClusterTimeTest {
                 .isEmpty();
     }
 
-    @Test
-    void wrongClockOfANodeThatStartsWhileAnotherIsDownHasNoEffect() {
+    /** The restarted node knows from its log that its clock is behind, unless that has no recent entry. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void wrongClockOfANodeThatStartsWhileAnotherIsDownHasNoEffect(boolean hasEntry) {
         SeedRunner.runSeed(1, simulation -> {
             SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+            if (hasEntry) {
+                applyUpdate(simulation, cluster.getNode(1), createTruck("T"));
+            }
             cluster.machines.getLast().stop(false);
             simulation.runFor(Duration.ofSeconds(15));
             cluster.machines.getFirst().stop(false);
@@ -63,7 +68,10 @@ final class ClusterTimeTest {
             simulation.runFor(Duration.ofSeconds(15));
 
             long nowMs = cluster.getNode(2).process.getWallTime().toEpochMilli();
-            applyUpdate(simulation, cluster.getNode(1), createTruck("T").setObservedAtMs(nowMs));
+            if (hasEntry) {
+                applyUpdate(simulation, cluster.getNode(1), createTruck("T").setObservedAtMs(nowMs));
+            }
+            assertAssignsNoTime(simulation, cluster, 2, 0);
         });
     }
 
@@ -262,7 +270,7 @@ final class ClusterTimeTest {
 
             assertThat(awaitOutcome(
                             simulation, gateway, createRequest(createTruck("T").setObservedAtMs(wrongMs))))
-                    .isIn("UNAVAILABLE", "INVALID_ARGUMENT");
+                    .isEqualTo("INVALID_ARGUMENT");
         });
     }
 

@@ -167,7 +167,7 @@ final class DelayedNodeTest {
         }
     }
 
-    private static List<Integer> listLeaders(OperatedCluster operator, int gatewayId) {
+    static List<Integer> listLeaders(OperatedCluster operator, int gatewayId) {
         return operator.getStatus(gatewayId).getPartitionsList().stream()
                 .map(PartitionStatus::getLeader)
                 .toList();
