@@ -29,7 +29,13 @@ public final class AtomicFiles {
             Path parent =
                     createDirectories(requireNonNull(directory.toAbsolutePath().getParent()));
             Files.createDirectories(directory);
-            syncPath(parent);
+            try {
+                syncPath(parent);
+            } catch (IOException e) {
+                // A retry would find the directory, and take it for durable.
+                Files.deleteIfExists(directory);
+                throw e;
+            }
         }
         return directory;
     }

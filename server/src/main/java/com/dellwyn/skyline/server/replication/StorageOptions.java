@@ -34,7 +34,7 @@ public record StorageOptions(
                 segmentBytes, minSnapshotIntervalBytes, maxSnapshotIntervalEntries, cacheBytes, disk, source);
     }
 
-    /** Refuses a file that names another cluster. Files of versions 0.1.0 and 0.2.0 name none. */
+    /** Refuses a file that names another cluster. See ClusterLabels for those that name none. */
     public void checkClusterIds(Map<Path, String> clusterIdsByFile) throws IOException {
         for (Map.Entry<Path, String> file : clusterIdsByFile.entrySet()) {
             if (!file.getValue().isEmpty() && !file.getValue().equals(clusterId.get())) {

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.replication.Disk;
 import io.grpc.Status;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,6 +54,13 @@ public final class ChangeFeed {
     private final AtomicLong queuedByteCount = new AtomicLong();
     private final AtomicInteger gapCount = new AtomicInteger();
     private final NavigableMap<Long, FeedSegment> segments = new TreeMap<>();
+
+    /**
+     * The segments whose last sync has failed, or may have in an earlier process, each with the last sequence that it held.
+     * Linux marks the pages of a failed sync as clean, so another sync alone would not write them.
+     */
+    private final Map<FeedSegment, Long> suspectSegments = new LinkedHashMap<>();
+
     private @Nullable FeedSegment activeSegment;
     private @Nullable FeedSegment copiedSegment;
     private long activeSinceNanos;
@@ -110,6 +118,9 @@ public final class ChangeFeed {
         }
         try {
             deleteExpiredSegments();
+            if (!queue.isEmpty() && Files.notExists(directory)) {
+                recreateDirectory();
+            }
             // Entries that arrive meanwhile wait for the next call, so that this one ends.
             for (int remainingCount = queue.size(); remainingCount > 0; ) {
                 int storedCount = storeConsecutive(listQueued(queue.element().previousSequence(), Long.MAX_VALUE));
@@ -129,6 +140,16 @@ public final class ChangeFeed {
         }
     }
 
+    /** The stored changes become a gap, which another replica fills. */
+    private void recreateDirectory() throws IOException {
+        LOG.warn("Creating {} again, which was deleted", directory);
+        segments.clear();
+        suspectSegments.clear();
+        activeSegment = null;
+        recordGap();
+        var _ = files.openFiles();
+    }
+
     /** Makes the queued entries durable. A snapshot depends on this, because a restart replays only later entries. */
     public void syncEntries() throws IOException {
         Map<FeedSegment, Long> writeCounts = new LinkedHashMap<>();
@@ -140,17 +161,46 @@ public final class ChangeFeed {
             if (writeFailure != null) {
                 throw new IOException("cannot write to " + directory + ": " + writeFailure, writeFailure);
             }
+            rewriteSuspectSegments();
             for (FeedSegment segment : segments.values()) {
                 segment.prepareSync().ifPresent(writeCount -> writeCounts.put(segment, writeCount));
             }
         }
         for (Map.Entry<FeedSegment, Long> unsynced : writeCounts.entrySet()) {
-            unsynced.getKey().syncFile(unsynced.getValue());
+            try {
+                unsynced.getKey().syncFile(unsynced.getValue());
+            } catch (IOException exception) {
+                markSuspect(unsynced.getKey());
+                throw exception;
+            }
         }
         try {
             AtomicFiles.syncPath(directory);
         } catch (NoSuchFileException exception) {
             LOG.debug("{} was deleted before its sync", directory, exception);
+        }
+    }
+
+    private synchronized void markSuspect(FeedSegment segment) {
+        suspectSegments.merge(segment, segment.getLastKnownSequence(), Math::max);
+    }
+
+    /** Throws while the files lack a change that has left the page cache unwritten, so that the log keeps its entry. */
+    private void rewriteSuspectSegments() throws IOException {
+        for (FeedSegment segment : List.copyOf(suspectSegments.keySet())) {
+            if (segment.equals(segments.get(segment.getStartSequence()))) {
+                long lastSequence = Math.max(suspectSegments.getOrDefault(segment, 0L), segment.getLastKnownSequence());
+                suspectSegments.put(segment, lastSequence);
+                segment.rewriteFile();
+                long gapStart = findGap(segment.getStartSequence(), lastSequence);
+                if (gapStart < lastSequence) {
+                    recordGap();
+                    throw new IOException(
+                            "%s has lost the changes after sequence %d in a failed sync; another replica or a restart restores them"
+                                    .formatted(directory, gapStart));
+                }
+            }
+            suspectSegments.remove(segment);
         }
     }
 
@@ -363,6 +413,10 @@ public final class ChangeFeed {
         // A restart replays entries that the files already hold.
         int equalCount = stored == null ? 0 : FeedBlocks.countEqualBlocks(stored, entries);
         if (equalCount > 0) {
+            FeedSegment segment = Objects.requireNonNull(findSegment(previousSequence));
+            if (segment.isFromEarlierProcess()) {
+                markSuspect(segment);
+            }
             return equalCount;
         }
         if (stored != null

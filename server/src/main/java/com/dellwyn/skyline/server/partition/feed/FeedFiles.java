@@ -37,9 +37,10 @@ public record FeedFiles(Path directory, String clusterId, int partition) {
     /** Renames the files of earlier formats once, and returns this feed's files by start sequence. A crash repeats the rest. */
     Map<Long, Path> openFiles() throws IOException {
         Path marker = AtomicFiles.createDirectories(directory).resolve(MIGRATED_MARKER);
-        boolean isMigrated = Files.exists(marker);
+        List<Path> entries = listEntries();
+        boolean isMigrated = entries.contains(marker);
         Map<Long, Path> filesByStart = new TreeMap<>();
-        for (Path file : listEntries()) {
+        for (Path file : entries) {
             Matcher name = NAME.matcher(file.getFileName().toString());
             if (!name.matches()) {
                 continue;
@@ -77,7 +78,7 @@ public record FeedFiles(Path directory, String clusterId, int partition) {
     }
 
     void deleteDirectory() throws IOException {
-        if (Files.exists(directory)) {
+        if (!Files.notExists(directory)) {
             for (Path file : listEntries()) {
                 Files.deleteIfExists(file);
             }

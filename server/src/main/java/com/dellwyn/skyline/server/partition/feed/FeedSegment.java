@@ -41,12 +41,12 @@ final class FeedSegment {
     private final IntArrayList offsets = IntArrayList.of(0);
 
     private final AtomicLong syncedWriteCount = new AtomicLong();
-    private volatile boolean hasSyncFailed;
 
     /** Starts at 1, because a process that was killed may have left unsynced writes. */
     private long writeCount = 1;
 
     private boolean isIndexed;
+    private boolean isFromEarlierProcess;
     private long lastWriteNanos;
 
     private FeedSegment(Path file, Disk disk, long startSequence, boolean isNew, long nowNanos) {
@@ -54,6 +54,7 @@ final class FeedSegment {
         this.disk = disk;
         this.startSequence = startSequence;
         this.isIndexed = isNew;
+        this.isFromEarlierProcess = !isNew;
         this.lastWriteNanos = nowNanos;
     }
 
@@ -130,13 +131,25 @@ final class FeedSegment {
         return FeedBlocks.createPage(buffer, sequences.getLong(end - 1));
     }
 
-    /** Returns the argument for {@link #syncFile}, unless every write is synced. */
-    OptionalLong prepareSync() throws IOException {
-        if (hasSyncFailed) {
-            // Linux marks the pages of a failed sync as clean, so another sync alone would not write them.
-            writeBytes(readFile(), 0);
-            hasSyncFailed = false;
+    /** Writes the file's present bytes again, and indexes those. They may lack blocks that the index had. */
+    void rewriteFile() throws IOException {
+        ByteBuffer content = readFile();
+        clearIndex();
+        indexBlocks(content);
+        isIndexed = true;
+        if (content.hasRemaining()) {
+            writeBytes(content, 0);
         }
+        isFromEarlierProcess = false;
+    }
+
+    /** Returns whether this process has neither created nor rewritten the file, so it would not know of a failed sync. */
+    boolean isFromEarlierProcess() {
+        return isFromEarlierProcess;
+    }
+
+    /** Returns the argument for {@link #syncFile}, unless every write is synced. */
+    OptionalLong prepareSync() {
         return syncedWriteCount.get() < writeCount ? OptionalLong.of(writeCount) : OptionalLong.empty();
     }
 
@@ -145,9 +158,6 @@ final class FeedSegment {
             disk.sync(channel);
         } catch (NoSuchFileException _) {
             // The segment was deleted since prepareSync.
-        } catch (IOException exception) {
-            hasSyncFailed = true;
-            throw exception;
         }
         syncedWriteCount.accumulateAndGet(preparedWriteCount, Math::max);
     }

@@ -61,13 +61,19 @@ final class LogRecords implements SegmentScanner.Visitor {
         beginRecord(log, DELETED, groupId);
     }
 
-    /** This record has the length of the id instead of a group id. */
     static void appendClusterId(WriteAheadLog log, String clusterId) {
+        byte[] record = encodeClusterId(clusterId);
+        log.reserveBytes(record.length).put(record);
+    }
+
+    /** This record has the length of the id instead of a group id. */
+    static byte[] encodeClusterId(String clusterId) {
         byte[] bytes = clusterId.getBytes(StandardCharsets.UTF_8);
-        log.reserveBytes(MAX_HEADER_BYTES + bytes.length)
+        return ByteBuffer.allocate(1 + Integer.BYTES + bytes.length)
                 .put(CLUSTER)
                 .putInt(bytes.length)
-                .put(bytes);
+                .put(bytes)
+                .array();
     }
 
     private static ByteBuffer beginRecord(WriteAheadLog log, byte type, int groupId) {

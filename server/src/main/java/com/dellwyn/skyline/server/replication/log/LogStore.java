@@ -47,7 +47,8 @@ public final class LogStore {
         this.metrics = metrics;
         AtomicFiles.createDirectories(directory);
         LogRecords records = new LogRecords(snapshotPositions);
-        NavigableMap<Long, Integer> segmentSizes = SegmentScanner.scanSegments(directory, nodeId, records);
+        NavigableMap<Long, Integer> segmentSizes =
+                SegmentScanner.scanSegments(directory, nodeId, options.disk(), records);
         options.checkClusterIds(records.getClusterIds(directory));
         log = new WriteAheadLog(
                 directory,

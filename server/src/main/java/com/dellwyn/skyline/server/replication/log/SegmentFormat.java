@@ -58,9 +58,7 @@ public final class SegmentFormat {
 
     /** Refuses a file of another version or node. A corrupt header passes, because each frame is verified alone. */
     static void checkFileHeader(Path file, ByteBuffer content, int nodeId) throws IOException {
-        if (content.limit() < FILE_HEADER_BYTES
-                || content.getInt(0) != MAGIC
-                || content.getInt(12) != Disk.computeChecksum(content.slice(0, 12))) {
+        if (!hasIntactHeader(content)) {
             return;
         }
         if (content.getInt(4) < 1 || content.getInt(4) > VERSION) {
@@ -69,6 +67,17 @@ public final class SegmentFormat {
         if (content.getInt(8) != nodeId) {
             throw new IOException(file + " belongs to node " + content.getInt(8) + ", expected node " + nodeId);
         }
+    }
+
+    /** Returns whether {@code content} starts with the header of version 1, which has no cluster record. */
+    static boolean isFirstVersion(ByteBuffer content) {
+        return hasIntactHeader(content) && content.getInt(4) == 1;
+    }
+
+    private static boolean hasIntactHeader(ByteBuffer content) {
+        return content.limit() >= FILE_HEADER_BYTES
+                && content.getInt(0) == MAGIC
+                && content.getInt(12) == Disk.computeChecksum(content.slice(0, 12));
     }
 
     /** Fills in the header of {@code frame}, whose records lie between the header and the limit. */

@@ -29,10 +29,14 @@ final class SegmentScanner {
         void onCorruption();
     }
 
+    /** The bytes of the last intact frame, which include the file's header for the first one. Both are 0 without a frame. */
+    private record LastFrame(int startOffset, int endOffset) {}
+
     private SegmentScanner() {}
 
     /** Visits the log in order, and returns the size of each segment by its number. */
-    static NavigableMap<Long, Integer> scanSegments(Path directory, int nodeId, Visitor visitor) throws IOException {
+    static NavigableMap<Long, Integer> scanSegments(Path directory, int nodeId, Disk disk, Visitor visitor)
+            throws IOException {
         NavigableMap<Long, Integer> sizes = new TreeMap<>();
         List<Path> files = Disk.listFiles(directory, SegmentFormat.SUFFIX);
         for (Path file : files) {
@@ -42,22 +46,26 @@ final class SegmentScanner {
             }
             ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
             SegmentFormat.checkFileHeader(file, content, nodeId);
-            int intactBytes = scanFrames(file, number, content, visitor);
-            if (file.equals(files.getLast())) {
-                truncateTail(file, intactBytes);
+            LastFrame lastFrame = scanFrames(file, number, content, visitor);
+            int intactBytes = lastFrame.endOffset();
+            boolean isLast = file.equals(files.getLast());
+            if (isLast && intactBytes == 0) {
+                Files.delete(file);
+                continue;
+            }
+            if (isLast) {
+                rewriteTail(file, content, lastFrame, disk);
             } else if (intactBytes == 0 || intactBytes < content.limit()) {
                 reportCorruption(file, "no intact frame after offset " + intactBytes, visitor);
             }
-            if (Files.exists(file)) {
-                sizes.put(number, intactBytes);
-            }
+            sizes.put(number, intactBytes);
         }
         AtomicFiles.syncPath(directory);
         return sizes;
     }
 
-    /** Returns the end of the last intact frame, or 0. */
-    private static int scanFrames(Path file, long number, ByteBuffer content, Visitor visitor) {
+    private static LastFrame scanFrames(Path file, long number, ByteBuffer content, Visitor visitor) {
+        int lastWriteOffset = 0;
         int intactBytes = 0;
         int offset = SegmentFormat.FILE_HEADER_BYTES;
         while (offset < content.limit()) {
@@ -69,25 +77,30 @@ final class SegmentScanner {
             if (offset > Math.max(intactBytes, SegmentFormat.FILE_HEADER_BYTES)) {
                 reportCorruption(file, "checksum mismatch between offsets " + intactBytes + " and " + offset, visitor);
             }
+            lastWriteOffset = offset == SegmentFormat.FILE_HEADER_BYTES ? 0 : offset;
             offset += SegmentFormat.FRAME_HEADER_BYTES;
             intactBytes = offset + records.remaining();
             visitor.onFrame(records, SegmentFormat.toAddress(number, offset));
             offset = intactBytes;
         }
-        return intactBytes;
+        return new LastFrame(lastWriteOffset, intactBytes);
     }
 
-    /** Also syncs the file: after a crash of the process, its last frame may exist only in the page cache. */
-    private static void truncateTail(Path file, int intactBytes) throws IOException {
-        if (intactBytes == 0) {
-            Files.delete(file);
-            return;
-        }
+    /**
+     * Makes the file end durably with {@code frame}. That may exist only in the page cache, and if its sync has failed, Linux
+     * has marked its pages as clean, so another sync alone would not write them.
+     */
+    private static void rewriteTail(Path file, ByteBuffer content, LastFrame frame, Disk disk) throws IOException {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            if (channel.size() > intactBytes) {
-                LOG.info("Truncating an incomplete write at offset {} of {}", intactBytes, file);
+            if (channel.size() > frame.endOffset()) {
+                LOG.info("Truncating an incomplete write at offset {} of {}", frame.endOffset(), file);
             }
-            channel.truncate(intactBytes).force(true);
+            channel.truncate(frame.endOffset());
+            disk.write(
+                    channel,
+                    content.slice(frame.startOffset(), frame.endOffset() - frame.startOffset()),
+                    frame.startOffset());
+            disk.sync(channel);
         }
     }
 

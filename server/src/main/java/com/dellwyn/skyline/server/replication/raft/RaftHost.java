@@ -44,6 +44,7 @@ public final class RaftHost implements ReplicaHost {
 
     private static final Logger LOG = LoggerFactory.getLogger(RaftHost.class);
     private static final long TICK_INTERVAL_MS = 50;
+    private static final String LOG_DIRECTORY_NAME = "log";
     private static final String SNAPSHOT_DIRECTORY_NAME = "snapshots";
 
     private final Map<Integer, RaftReplica<?>> replicas = new ConcurrentHashMap<>();
@@ -245,8 +246,10 @@ public final class RaftHost implements ReplicaHost {
         PeerTimeouts timeouts = new PeerTimeouts();
         SnapshotFiles snapshotFiles = new SnapshotFiles(directory.resolve(SNAPSHOT_DIRECTORY_NAME), options.disk());
         options.checkClusterIds(snapshotFiles.getClusterIds());
-        LogStore logs =
-                new LogStore(directory.resolve("log"), nodeId, snapshotFiles.getPositions(), options, metrics, runtime);
+        LogStore logs = new LogStore(
+                directory.resolve(LOG_DIRECTORY_NAME), nodeId, snapshotFiles.getPositions(), options, metrics, runtime);
+        ClusterLabels.labelFiles(
+                directory, nodeId, options.clusterId().get(), snapshotFiles, directory.resolve(LOG_DIRECTORY_NAME));
         return new HostContext(
                 nodeId,
                 runtime,

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -86,20 +87,41 @@ public final class SnapshotFiles {
         return clusterIds;
     }
 
+    /** Returns the intact files that existed at the start and name no cluster. */
+    public List<Path> listUnlabelledFiles() {
+        return positions.keySet().stream()
+                .map(groupId -> resolveFile(groupId, SUFFIX))
+                .filter(file -> "".equals(clusterIds.get(file)))
+                .toList();
+    }
+
+    /** Rewrites each of {@link #listUnlabelledFiles} with {@code clusterId}. */
+    public void labelFiles(String clusterId) throws IOException {
+        for (int groupId : List.copyOf(positions.keySet())) {
+            if ("".equals(clusterIds.get(resolveFile(groupId, SUFFIX)))) {
+                Snapshot snapshot = readSnapshot(groupId).orElseThrow();
+                writeSnapshot(new Snapshot(
+                        snapshot.header().toBuilder().setClusterId(clusterId).build(), snapshot.chunks()));
+            }
+        }
+    }
+
     public Map<Integer, RaftPosition> getPositions() {
         return Map.copyOf(positions);
     }
 
     Optional<Snapshot> readSnapshot(int groupId) throws IOException {
         Path file = resolveFile(groupId, SUFFIX);
-        if (!Files.exists(file)) {
-            return Optional.empty();
-        }
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
             RaftSnapshotHeader header = readHeader(file, channel);
             List<byte[]> chunks = new ArrayList<>();
             readChunks(file, channel, header, chunks::add);
             return Optional.of(new Snapshot(header, chunks));
+        } catch (NoSuchFileException e) {
+            if (positions.containsKey(groupId)) {
+                throw e;
+            }
+            return Optional.empty();
         } catch (CorruptFileException e) {
             positions.remove(groupId);
             throw e;

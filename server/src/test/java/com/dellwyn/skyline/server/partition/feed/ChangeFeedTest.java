@@ -11,6 +11,7 @@ import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.replication.Disk;
+import com.dellwyn.skyline.server.replication.PageCacheDisk;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.Status;
 import java.io.IOException;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest {
     private static final class FailingDisk implements Disk {
@@ -126,7 +126,7 @@ class ChangeFeedTest {
     }
 
     @Test
-    void replayKeepsIntactFilesAndWritesOnlyWhatTheyLack() throws IOException {
+    void replayKeepsIntactFilesAndWritesEachEntryOnce() throws IOException {
         addEntries(feed, 0, 20);
         addEntries(feed, 30, 40);
         long bytesPerEntry = disk.writtenByteCount / 15;
@@ -138,7 +138,7 @@ class ChangeFeedTest {
 
         addEntries(feed, 4, 50);
         assertThat(readSequences(openFeed("first"), 0, 50)).isEqualTo(listSequences(0, 50));
-        assertThat(disk.writtenByteCount).isEqualTo(25 * bytesPerEntry);
+        assertThat(disk.writtenByteCount).isEqualTo((15 + 25) * bytesPerEntry);
     }
 
     @Test
@@ -412,13 +412,55 @@ class ChangeFeedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the opening of a feed creates its directory", withExceptions = AssertionError.class)
     void writeSucceedsAfterTheDirectoryWasDeleted() throws IOException {
+        addEntries(feed, 0, 10);
         Files.move(directory.resolve("first"), directory.resolve("moved"));
 
-        queueEntries(feed, 0, 10, 1);
+        queueEntries(feed, 10, 20, 1);
 
         assertThatNoException().isThrownBy(feed::syncEntries);
+        assertThat(feed.getGapCount()).isPositive();
+        assertThat(feed.findGap(0, 20)).isZero();
+        assertThat(readSequences(openFeed("first"), 10, 20)).isEqualTo(listSequences(10, 20));
+    }
+
+    /** A snapshot follows the second sync, after which the log no longer has the changes. */
+    @Test
+    void changesWhoseSyncFailedAreDurableAfterARestart() throws IOException {
+        PageCacheDisk pageCache = new PageCacheDisk(directory);
+        failSync(pageCache);
+
+        ChangeFeed restarted = new ChangeFeed(createFiles("first"), clockNanos::get, pageCache);
+        addEntries(restarted, 0, 10);
+        pageCache.evictPages();
+
+        assertThat(readSequences(openFeed("first"), 0, 10)).isEqualTo(listSequences(0, 10));
+    }
+
+    @Test
+    void syncFailsUntilChangesThatLeftThePageCacheAreCopied() throws IOException {
+        PageCacheDisk pageCache = new PageCacheDisk(directory);
+        failSync(pageCache);
+
+        pageCache.evictPages();
+
+        assertThatIOException().isThrownBy(feed::syncEntries).withMessageContaining("after sequence 0");
+        assertThatIOException().isThrownBy(feed::syncEntries);
+        assertThat(feed.getGapCount()).isPositive();
+        ChangeFeed second = openFeed("second");
+        addEntries(second, 0, 10);
+        feed.fillGap(0, second.readPage(0, 10));
+        feed.syncEntries();
+        assertThat(readSequences(openFeed("first"), 0, 10)).isEqualTo(listSequences(0, 10));
+    }
+
+    /** Leaves the changes in (0, 10] of {@link #feed} in the page cache only. */
+    private void failSync(PageCacheDisk pageCache) throws IOException {
+        feed = new ChangeFeed(createFiles("first"), clockNanos::get, pageCache);
+        queueEntries(feed, 0, 10, 1);
+        pageCache.isSyncFailing = true;
+        assertThatIOException().isThrownBy(feed::syncEntries);
+        pageCache.isSyncFailing = false;
     }
 
     private ChangeFeed openFeed(String name) throws IOException {

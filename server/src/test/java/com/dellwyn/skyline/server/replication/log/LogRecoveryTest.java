@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.proto.RaftPosition;
 import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.replication.EventLoop;
+import com.dellwyn.skyline.server.replication.PageCacheDisk;
 import com.dellwyn.skyline.server.replication.Positions;
 import com.dellwyn.skyline.server.replication.ReplicationMetrics;
 import com.dellwyn.skyline.server.replication.StorageOptions;
@@ -146,6 +147,25 @@ class LogRecoveryTest {
         return deletedCount;
     }
 
+    /** The second process finds the frame in the page cache, so it counts the entry as durable and may acknowledge it. */
+    @Test
+    void frameWhoseSyncFailedIsDurableAfterARestart() throws IOException {
+        PageCacheDisk disk = new PageCacheDisk(directory);
+        StorageOptions options = new StorageOptions(1_000, 1, 1, 0, disk);
+        LogStore store = openStore(directory, 1, Map.of(), options);
+        appendCommand(store.openGroup(GROUP_ID));
+        disk.isSyncFailing = true;
+        store.getWriteAheadLog().close();
+        disk.isSyncFailing = false;
+
+        LogStore restarted = openStore(directory, 1, Map.of(), options);
+        assertThat(restarted.openGroup(GROUP_ID).getState().getLastIndex()).isOne();
+        restarted.getWriteAheadLog().close();
+        disk.evictPages();
+
+        assertThat(recoverLog(directory, 1)).isEqualTo(new RecoveredLog(List.of("\0".repeat(600)), false));
+    }
+
     private static void appendCommand(GroupLog group) {
         long index = group.getState().getLastIndex() + 1;
         try {
@@ -234,11 +254,17 @@ class LogRecoveryTest {
 
     private static LogStore openStore(Path dataDirectory, int nodeId, Map<Integer, RaftPosition> snapshotPositions)
             throws IOException {
+        return openStore(dataDirectory, nodeId, snapshotPositions, OPTIONS);
+    }
+
+    private static LogStore openStore(
+            Path dataDirectory, int nodeId, Map<Integer, RaftPosition> snapshotPositions, StorageOptions options)
+            throws IOException {
         return new LogStore(
                 dataDirectory.resolve("raft/log"),
                 nodeId,
                 snapshotPositions,
-                OPTIONS,
+                options,
                 ReplicationMetrics.register(new SimpleMeterRegistry()),
                 SystemRuntime.INSTANCE);
     }

@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.replication.Positions;
 import com.dellwyn.skyline.server.replication.StorageOptions;
 import com.dellwyn.skyline.server.replication.TestFiles;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -18,6 +19,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotFilesTest {
     private static final int GROUP_ID = 5;
@@ -51,6 +54,26 @@ class SnapshotFilesTest {
                         .isInstanceOf(SnapshotFiles.CorruptFileException.class);
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fileThatCannotBeOpenedIsAnErrorAndNoAbsence(boolean isSymbolicLinkLoop) throws IOException {
+        SnapshotFiles files = new SnapshotFiles(directory, Disk.SYSTEM);
+        assertThat(files.readSnapshot(GROUP_ID)).isEmpty();
+        RaftSnapshotHeader header = RaftSnapshotHeader.newBuilder()
+                .setGroupId(GROUP_ID)
+                .setPosition(Positions.of(3, 1_000))
+                .build();
+        files.writeSnapshot(new Snapshot(header, List.of()));
+        Path file = Disk.listFiles(directory, ".snapshot").getFirst();
+
+        Files.delete(file);
+        if (isSymbolicLinkLoop) {
+            Files.createSymbolicLink(file, file);
+        }
+
+        assertThatThrownBy(() -> files.readSnapshot(GROUP_ID)).isInstanceOf(FileSystemException.class);
     }
 
     @Test
