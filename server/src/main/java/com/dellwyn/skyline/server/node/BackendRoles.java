@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
 import com.dellwyn.skyline.server.coordinator.ZoneServices;
 import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.partition.PartitionRole;
+import com.dellwyn.skyline.server.partition.handoff.RowLifetimes;
 import com.dellwyn.skyline.server.proto.ClockReport;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
@@ -29,7 +30,6 @@ import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +84,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
                 channels,
                 views,
                 candidateRole,
-                Duration.ofSeconds(config.getSettings().getPolicy().getPositionTtlSeconds()),
+                RowLifetimes.fromPolicy(config.getSettings().getPolicy()),
                 registry,
                 runtime));
         // Closed before the partition role, whose change feeds must have every applied entry.

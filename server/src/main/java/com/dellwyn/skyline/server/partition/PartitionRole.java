@@ -59,7 +59,7 @@ public final class PartitionRole implements AutoCloseable {
             PeerChannels channels,
             Supplier<ClusterView> views,
             PartitionObserver observer,
-            Duration positionTtl,
+            RowLifetimes lifetimes,
             MeterRegistry registry,
             NodeRuntime runtime) {
         this.runtime = runtime;
@@ -76,7 +76,7 @@ public final class PartitionRole implements AutoCloseable {
                 feeds,
                 views,
                 new PeerClocks(nodeId, peers::readWallTime, runtime),
-                new RowLifetimes(positionTtl, Duration.ZERO),
+                lifetimes,
                 OwnershipRepair.createPermits(runtime.getMaxHeapBytes()),
                 registry,
                 runtime);

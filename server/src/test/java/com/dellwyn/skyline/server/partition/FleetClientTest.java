@@ -221,6 +221,20 @@ class FleetClientTest {
     }
 
     @Test
+    void updateNumberWithoutASendTimeIsInvalid() {
+        startCluster(REPLICATED);
+        UpdateRequest request = UpdateRequest.newBuilder()
+                .setWriterId(1)
+                .addUpdates(createTruck("A", 1).setUpdateNumber(0))
+                .build();
+
+        UpdateResult result = gateway.applyUpdates(request).join().getResults(0);
+
+        assertThat(result.getError().getCode()).isEqualTo("INVALID_ARGUMENT");
+        assertThat(result.getError().getMessage()).startsWith("first_sent_at_ms is missing");
+    }
+
+    @Test
     void exportListsEachExpiredRemovalOnce() {
         startCluster(REPLICATED);
         assertAllApplied(applyUpdates(

@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.RowLimits;
+import com.dellwyn.skyline.server.partition.handoff.RowLifetimes;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.replication.RaftTestCluster;
@@ -123,7 +124,7 @@ final class PartitionCluster implements AutoCloseable {
                             raft.getChannels(nodeId),
                             () -> view,
                             observer,
-                            Duration.ofDays(1),
+                            new RowLifetimes(Duration.ofDays(1), Duration.ZERO),
                             new SimpleMeterRegistry(),
                             SystemRuntime.INSTANCE));
             return roles.get(nodeId).getServices();

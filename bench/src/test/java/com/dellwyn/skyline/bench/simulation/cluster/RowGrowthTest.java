@@ -195,6 +195,7 @@ final class RowGrowthTest {
             Update.Builder update = request.addUpdatesBuilder()
                     .setTruckId("T" + index)
                     .setUpdateNumber(1L + (long) round * TRUCK_COUNT + index)
+                    .setFirstSentAtMs(1L + round)
                     .setPricePerMile(2)
                     .setRating(4)
                     .setHoursLeft(8);
