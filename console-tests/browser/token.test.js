@@ -30,6 +30,8 @@ test("asks for a token when the gateway requires one, and says that the cluster 
     rmSync(directory, { recursive: true });
   });
 
+  await runSkyline("init", "--config", join(directory, "node.json"));
+
   const token = readFileSync(join(directory, "security", "read.token"), "utf8");
   for (const browserName of BROWSER_NAMES) {
     const browser = await launchBrowser(browserName);

@@ -39,6 +39,7 @@ public final class Main {
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            InitCommand.class,
             QueryCommand.class,
             WatchCommand.class,
             ExplainCommand.class,

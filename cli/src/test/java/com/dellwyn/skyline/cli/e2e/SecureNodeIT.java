@@ -32,6 +32,12 @@ final class SecureNodeIT {
         String trusting = untrusting + " --ca secrets/ca.pem --timeout 120";
 
         try (Program node = distribution.startSkyline("node", "--config", config)) {
+            assertThat(runCommand(distribution, "init --timeout 120 --config " + config)
+                            .stdout())
+                    .contains("Created cluster id", "one node");
+            Program.Result repeated = runCommand(distribution, "init --config " + config);
+            assertThat(repeated.exitCode()).isEqualTo(1);
+            assertThat(repeated.stderr()).contains("Node 1 already belongs to cluster id");
             String importCommand = "import examples/fleet.csv" + trusting + " --token-file secrets/";
             assertThat(runCommand(distribution, importCommand + "write.token").stdout())
                     .startsWith("4 applied");

@@ -88,7 +88,7 @@ final class ClusterBinding {
         }
     }
 
-    /** A founder that stopped before it was bound has only a control log, which may hold another cluster's first state. */
+    /** Before 0.7.0, a founder that stopped before it was bound had only a control log, which may hold another cluster's first state. */
     private void discardUnboundLog() throws IOException {
         Path logDirectory = raftDirectory.resolve("log");
         if (!Files.isDirectory(logDirectory)

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.control;
 
-import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.control.plan.Planner;
 import com.dellwyn.skyline.server.proto.ClusterState;
@@ -14,13 +13,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the first state for a control group whose log is empty. That is a new cluster's state only if no node has one.
- * Otherwise the control nodes have lost their disks, and the newest view of any node is restored. Thread-safe.
+ * Finds the first state for a control group whose log is empty. After {@code init}, that is a new cluster's state. After a
+ * forced recovery, it is the newest view of any node. Thread-safe.
  */
 final class ClusterBootstrap {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterBootstrap.class);
@@ -31,8 +29,8 @@ final class ClusterBootstrap {
     /** Once unexpected nodes report, the first placement waits this long for another, which saves moving replicas. */
     private static final long ARRIVAL_TIMEOUT_MS = 3000;
 
-    private final NodeRuntime runtime;
     private final ControlOptions options;
+    private final ViewStore views;
     private final int partitionCount;
     private final List<Integer> founderIds;
     private final long startMs;
@@ -43,13 +41,12 @@ final class ClusterBootstrap {
     private int maxReporterCount;
     private long lastArrivalMs;
     private String obstacle = "The control group has no state yet, and collects the views of the nodes.";
-    private boolean awaitsFormerVoters;
 
     ClusterBootstrap(ControlOptions options, ViewStore views, NodeRuntime runtime) {
-        this.runtime = runtime;
         waitingLog = new ThrottledLog(LOG, runtime);
 
         this.options = options;
+        this.views = views;
         partitionCount = views.get().getPartitionCount();
         founderIds = views.getControlFounderIds();
         startMs = runtime.getMonotonicMs();
@@ -72,13 +69,11 @@ final class ClusterBootstrap {
         return obstacle;
     }
 
-    /** Returns the newest view if its control group may still exist, so that the founders can join that group. */
-    synchronized Optional<ClusterState> findBlockedState() {
-        return awaitsFormerVoters ? Optional.of(newestState) : Optional.empty();
-    }
-
     synchronized Optional<ClusterState> findFirstState(List<NodeReport> liveReports, long nowMs) {
-        return newestReportedVersion == 0 ? createState(liveReports, nowMs) : restoreState(liveReports, nowMs);
+        if (newestReportedVersion > 0) {
+            return restoreState(liveReports, nowMs);
+        }
+        return views.hasAcceptedCluster() ? createState(liveReports, nowMs) : Optional.empty();
     }
 
     private Optional<ClusterState> createState(List<NodeReport> liveReports, long nowMs) {
@@ -92,19 +87,24 @@ final class ClusterBootstrap {
         Optional<ClusterState> state = liveReports.size() < options.initialNodeCount()
                 ? Optional.empty()
                 : Planner.createInitialState(
-                        new UUID(runtime.createUniqueId(), runtime.createUniqueId()).toString(),
+                        views.getClusterId(),
                         liveReports.stream().map(NodeReport::getMember).toList(),
                         founderIds,
                         partitionCount);
-        state.ifPresentOrElse(
-                first -> LOG.info(
-                        "Creating a cluster of {} nodes and {} partitions with {} replicas each",
-                        liveReports.size(),
-                        partitionCount,
-                        first.getPartitions(0).getTargetNodeIdsCount()),
-                () -> waitingLog.warn(
-                        "%d of initial_node_count %d nodes have reported. They must include the partition and the coordinator role"
-                                .formatted(liveReports.size(), options.initialNodeCount())));
+        if (state.isEmpty()) {
+            return recordObstacle(
+                    "Nodes %s have reported, and initial_node_count is %d. They must include the founders, the partition role and the coordinator role."
+                            .formatted(
+                                    liveReports.stream()
+                                            .map(report -> report.getMember().getNodeId())
+                                            .toList(),
+                                    options.initialNodeCount()));
+        }
+        LOG.info(
+                "Creating a cluster of {} nodes and {} partitions with {} replicas each",
+                liveReports.size(),
+                partitionCount,
+                state.get().getPartitions(0).getTargetNodeIdsCount());
         return state;
     }
 
@@ -117,18 +117,6 @@ final class ClusterBootstrap {
             return recordObstacle(
                     "The nodes have the cluster ids %s. Stop those whose data_dir is from another cluster, and restart node %d."
                             .formatted(clusterIdsByNode, options.getNodeId()));
-        }
-        List<Integer> awaitedIds = StateView.getVoterNodeIds(newestState.getControlGroup()).stream()
-                .filter(id -> !founderIds.contains(id)
-                        && liveReports.stream()
-                                .noneMatch(report -> report.getLostNodeIdsList().contains(id)))
-                .filter(id -> liveReports.stream()
-                        .noneMatch(report -> report.getMember().getNodeId() == id && !hasWorkingControlReplica(report)))
-                .sorted()
-                .toList();
-        awaitsFormerVoters = !awaitedIds.isEmpty();
-        if (awaitsFormerVoters) {
-            return recordObstacle(FoundingSurvey.describeAwaitedVoters(options.getNodeId(), awaitedIds));
         }
         Map<Integer, Member> members = new TreeMap<>();
         liveReports.stream()
@@ -144,8 +132,6 @@ final class ClusterBootstrap {
                 newestState.getVersion());
         return Optional.of(Lineage.recordLostVersions(newestState).toBuilder()
                 .setVersion(newestState.getVersion() + RESTORED_VERSION_GAP)
-                .clearGrowths()
-                .addAllGrowths(SoleMemberFence.listGrowths(newestState))
                 .setControlGroup(GroupPlacement.newBuilder()
                         .setGroupId(ReplicaHost.CONTROL_GROUP_ID)
                         .addAllInitialNodeIds(founderIds)
@@ -159,14 +145,5 @@ final class ClusterBootstrap {
         obstacle = description;
         waitingLog.warn(description);
         return Optional.empty();
-    }
-
-    /** A sole voter needs no other replica, so its group works as soon as it has heard from its seeds. */
-    private boolean hasWorkingControlReplica(NodeReport report) {
-        boolean isSoleVoter =
-                StateView.getVoterNodeIds(newestState.getControlGroup()).size() == 1;
-        return report.getReplicasList().stream()
-                .anyMatch(replica -> replica.getGroupId() == ReplicaHost.CONTROL_GROUP_ID
-                        && (replica.getCaughtUp() || (isSoleVoter && replica.getDamagedNodeIdsCount() == 0)));
     }
 }

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.LoadedZones;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.FoundingStatus;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
@@ -34,7 +35,6 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,19 +69,23 @@ public final class ControlAgent implements AutoCloseable {
     private final ControlClient client;
     private final LocalReplicas replicas;
     private final SeedSurvey seeds;
-    private final GrowthExchange growths;
+    private final SingleNodeGuard singleNode;
+    private final LeaderAnnouncer announcer;
     private final ThrottledLog failureLog;
-    private final ThrottledLog joinLog;
+    private final ThrottledLog waitingLog;
     private final ProcessFence fence;
-    private final PeersFile peers;
-    private final FoundingSurvey founding;
+    private final FoundingParticipant founding;
+    private final ControlGroupFinder groupFinder;
     private final RollbackFence rollbacks;
-    private final Set<Integer> lostNodeIds = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private volatile boolean started;
     private volatile boolean stopping;
+
+    /** Why a node with a cluster has last refused this one, or empty. */
+    private volatile String joinRefusal = "";
+
     private NodeReport acceptedReport = NodeReport.getDefaultInstance();
 
     /** Whether the last state from another node lacked changes of the view, so that the control leader needs the view. */
@@ -102,26 +106,28 @@ public final class ControlAgent implements AutoCloseable {
             NodeRuntime runtime) {
         this.runtime = runtime;
         failureLog = new ThrottledLog(LOG, runtime);
-        joinLog = new ThrottledLog(LOG, runtime);
+        waitingLog = new ThrottledLog(LOG, runtime);
         this.fence = fence;
-        peers = new PeersFile(options, views);
         leaderAnswerMs = runtime.getMonotonicMs();
         acceptedAtMs = runtime.getMonotonicMs();
 
         this.options = options;
         this.views = views;
         this.roles = roles;
-        this.growths = new GrowthExchange(options, views, peers.getPeerIds(), channels, runtime, failure);
-        this.service = new ControlService(options, views, growths, runtime);
+        founding = new FoundingParticipant(options, views);
+        singleNode = new SingleNodeGuard(options.getNodeId(), views, failure);
+        announcer = new LeaderAnnouncer(options, channels, runtime);
+        this.service = new ControlService(options, views, founding, singleNode, runtime);
         this.replicas = new LocalReplicas(options.getNodeId(), roles, service, channels, runtime);
         this.client = new ControlClient(
                 options.seedIds(),
+                service::getContactNodeId,
                 channels,
                 views,
                 () -> replicas.findFailures().isPresent(),
                 runtime);
         rollbacks = new RollbackFence(options, views, client, replicas, runtime);
-        this.founding = new FoundingSurvey(options, client, peers, lostNodeIds, runtime);
+        groupFinder = new ControlGroupFinder(options, client, runtime);
         if (roles.getRecoveredGroupIds().contains(ReplicaHost.CONTROL_GROUP_ID)) {
             views.markControlReplicaStored();
         }
@@ -142,14 +148,14 @@ public final class ControlAgent implements AutoCloseable {
      * process that does not hold its node id.
      */
     public BindableService guardService(BindableService dataService) {
-        boolean isAlone = growths.isServingAlone();
+        boolean isRaftService = dataService instanceof ReplicationGrpc.AsyncService;
         ServerInterceptor refusal = new ServerInterceptor() {
             @Override
             public <Q, R> ServerCall.Listener<Q> interceptCall(
                     ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-                Optional<String> cause = isAlone
-                        ? Optional.of("Node %d is configured as a cluster of one".formatted(options.getNodeId()))
-                        : fence.findStreamRefusal(headers);
+                Optional<String> cause = singleNode.isSingleNode()
+                        ? Optional.of("Node %d is a cluster of one node".formatted(options.getNodeId()))
+                        : isRaftService ? fence.findStreamRefusal(headers) : Optional.empty();
                 if (cause.isEmpty()) {
                     return next.startCall(call, headers);
                 }
@@ -157,19 +163,18 @@ public final class ControlAgent implements AutoCloseable {
                 return new ServerCall.Listener<>() {};
             }
         };
-        return isAlone || dataService instanceof ReplicationGrpc.AsyncService
+        boolean mayBeSingleNode = views.get().getNodeCount() <= 1;
+        return mayBeSingleNode || isRaftService
                 ? () -> ServerInterceptors.intercept(dataService, refusal)
                 : dataService;
     }
 
     /** Stops waiting for {@code nodeIds}. It must precede {@link #start}. */
     public void forceRecovery(Set<Integer> nodeIds) {
-        lostNodeIds.addAll(nodeIds);
-        growths.ignoreSeeds(nodeIds);
+        groupFinder.forceRecovery(nodeIds);
     }
 
     public void start() {
-        growths.startListening();
         if (!views.getClusterId().isEmpty()) {
             seeds.startVerifying(views.getClusterId(), () -> stopping || client.hasRejoined(), failure);
         }
@@ -181,7 +186,12 @@ public final class ControlAgent implements AutoCloseable {
                 .start();
     }
 
-    /** Completes once the node has a view and has opened its replicas. */
+    /** Returns why the node has no cluster to serve, or empty if it has one. */
+    public Optional<String> findWaitingReason() {
+        return founding.findWaitingReason().map(reason -> joinRefusal.isEmpty() ? reason : joinRefusal);
+    }
+
+    /** Completes once the node has the view of a created cluster, and has opened its replicas. */
     public CompletableFuture<Void> getJoined() {
         return joined;
     }
@@ -223,30 +233,38 @@ public final class ControlAgent implements AutoCloseable {
 
     private void pollLeader() {
         try {
+            findWaitingReason().ifPresentOrElse(waitingLog::warn, waitingLog::clearProblem);
+            if (views.needsSingleNodeConfirmation() || failure.isDone()) {
+                return;
+            }
             if (views.get().getVersion() > 0) {
-                if (!growths.tryVerifyDirectory()) {
-                    return;
+                if (service.isLeading()) {
+                    announcer.announceIfDue(views.get());
                 }
-                growths.sendNoticesIfDue();
                 selectControlGroup();
                 replicas.openAssignedReplicas(views.get(), views.getControlFounderIds(), views.isViewConfirmed());
                 views.removeConfirmedRejoins();
-                joined.complete(null);
+                if (founding.findWaitingReason().isEmpty()) {
+                    joined.complete(null);
+                }
                 replicas.deleteUnassignedReplicas(views.get());
                 if ((views.isViewConfirmed() || !mayHostReplicas()) && replicas.haveRejoined(views.get())) {
                     loadZones();
                     client.markRejoined();
                 }
-            } else if (options.getFounderIds().contains(options.getNodeId()) && !replicas.hasControlReplica()) {
-                foundControlGroup();
-                return;
+            } else if (!replicas.hasControlReplica()) {
+                openFirstControlReplica();
             }
             reportIfDue();
         } catch (StatusRuntimeException e) {
             if (e.getStatus().getCode() == Status.Code.ALREADY_EXISTS) {
                 leaderAnswerMs = runtime.getMonotonicMs();
             }
-            failureLog.warn("This node cannot report to the control group: " + e.getMessage());
+            if (e.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
+                recordRefusal(String.valueOf(e.getStatus().getDescription()));
+            } else {
+                failureLog.warn("This node cannot report to the control group: " + e.getMessage());
+            }
         } catch (UncheckedIOException e) {
             failureLog.warn("This node cannot open or delete a replica, and keeps trying: " + e.getMessage());
         }
@@ -270,14 +288,22 @@ public final class ControlAgent implements AutoCloseable {
         return roleNames.contains(Roles.PARTITION) || roleNames.contains(Roles.CONTROL);
     }
 
-    private void foundControlGroup() {
-        FoundingSurvey.Result result = founding.surveyCluster(service.getEarlyStateVersions());
-        if (result.newestState().getVersion() > 0) {
-            applyPeerView(result.newestState());
-            reportIfDue();
-        } else if (!result.founderIds().isEmpty()) {
-            views.setControlFounderIds(result.founderIds());
-            replicas.openReplica(ReplicaHost.CONTROL_GROUP_ID, result.founderIds());
+    private void recordRefusal(String refusal) {
+        if (views.get().getVersion() == 0) {
+            joinRefusal = refusal;
+        } else {
+            failureLog.warn(refusal);
+        }
+    }
+
+    /** For a node without a view. Only {@code init} lets it create a control log. */
+    private void openFirstControlReplica() {
+        if (founding.getPhase() == FoundingStatus.Phase.PHASE_ACCEPTED) {
+            replicas.openReplica(ReplicaHost.CONTROL_GROUP_ID, views.getControlFounderIds());
+        } else if (roles.getRecoveredGroupIds().contains(ReplicaHost.CONTROL_GROUP_ID)
+                && groupFinder.mayOpenLogAsFounder()) {
+            views.setControlFounderIds(options.getFounderIds());
+            replicas.openReplica(ReplicaHost.CONTROL_GROUP_ID, options.getFounderIds());
         }
     }
 
@@ -288,9 +314,9 @@ public final class ControlAgent implements AutoCloseable {
             return;
         }
         GroupPlacement group = view.getState().getControlGroup();
-        FoundingSurvey.Result result = view.getVersion() == leaderStateVersion && !isLeaderSilent()
-                ? new FoundingSurvey.Result(view.getState(), group.getInitialNodeIdsList())
-                : founding.surveyControlGroup(group);
+        ControlGroupFinder.Result result = view.getVersion() == leaderStateVersion && !isLeaderSilent()
+                ? new ControlGroupFinder.Result(view.getState(), group.getInitialNodeIdsList())
+                : groupFinder.findGroup(group);
         if (!result.founderIds().isEmpty()) {
             views.setControlFounderIds(result.founderIds());
             views.saveState();
@@ -325,10 +351,7 @@ public final class ControlAgent implements AutoCloseable {
         replicas.findFailures().ifPresent(member::setStorageFailures);
         List<ReplicaReport> replicaReports = replicas.createReports(views.get(), views.getUnconfirmedGroupIds());
         if (lacksControlReplica()) {
-            replicaReports.add(ReplicaReport.newBuilder()
-                    .setGroupId(ReplicaHost.CONTROL_GROUP_ID)
-                    .addAllAwaitedNodeIds(founding.getAwaitedIds())
-                    .build());
+            replicaReports.add(groupFinder.getReport());
         }
         OptionalDouble lateCutShare = roles.measureLateCutShare();
         ReplicaMemory memory = roles.getReplicaMemory();
@@ -357,7 +380,6 @@ public final class ControlAgent implements AutoCloseable {
                 .setPartitionCount(state.getVersion() == 0 ? views.get().getPartitionCount() : 0)
                 .setProcessId(identity.getProcessId())
                 .setIdentity(identity)
-                .addAllLostNodeIds(lostNodeIds)
                 .putAllUnrecordedAddresses(service.getUnrecordedAddresses())
                 .addAllReplicas(replicaReports)
                 .addAllPartitionLoads(roles.getPartitionLoads())
@@ -388,15 +410,13 @@ public final class ControlAgent implements AutoCloseable {
         if (response.getAccepted()
                 ? rollbacks.acceptsLeaderState(state)
                 : rollbacks.acceptsPeerView(recipientId, state)) {
-            if (response.getStateVersion() > 0) {
-                applyState(state);
-            } else {
-                applyPeerView(state);
-            }
+            applyState(state);
         }
         if (!response.getAccepted()) {
-            failureLog.warn("The control group has no leader. This node goes on with state version "
-                    + report.getStateVersion());
+            if (report.getStateVersion() > 0) {
+                failureLog.warn("The control group has no leader. This node goes on with state version "
+                        + report.getStateVersion());
+            }
             return;
         }
         failureLog.clearProblem();
@@ -420,20 +440,11 @@ public final class ControlAgent implements AutoCloseable {
         }
     }
 
-    private void applyPeerView(ClusterState view) {
-        if (views.get().getVersion() > 0) {
-            applyState(view);
-        } else if (view.getVersion() > 0) {
-            founding.selectFirstView(view).ifPresent(this::applyState);
-        }
-    }
-
     private void applyState(ClusterState state) {
         ClusterState current = views.get().getState();
-        // A restored cluster of one counts versions of its own, and its state would delete every other replica.
+
         if (state.getVersion() <= current.getVersion()
-                || SoleMemberFence.listGrowths(state).size()
-                        < SoleMemberFence.listGrowths(current).size()
+                || !singleNode.acceptsState(state)
                 || !canBindTo(state.getClusterId())) {
             return;
         }
@@ -445,7 +456,10 @@ public final class ControlAgent implements AutoCloseable {
             return;
         }
         // Before the node is a member: a sole voter, which may be control's, first needs Raft's answer from its seeds.
-        views.bindCluster(state.getClusterId());
+        if (!views.tryBindCluster(state.getClusterId())) {
+            return;
+        }
+        joinRefusal = "";
         // At a new address the node waits for the leader's consent, unless control may need this node to elect one.
         if (current.getVersion() > 0
                 || StateView.findMember(state, options.getNodeId())
@@ -458,14 +472,9 @@ public final class ControlAgent implements AutoCloseable {
                 leaveOtherControlGroup(group.getInitialNodeIdsList());
             }
             views.publishState(state);
-            peers.saveMembers(state);
             views.saveState();
         } else {
             client.addControlHint(state);
-            // A sole voter asks its seeds, and would mistake a new group of theirs for the successor of its own.
-            if (StateView.getVoterNodeIds(state.getControlGroup()).size() == 1 && !service.hasState()) {
-                leaveOtherControlGroup(state.getControlGroup().getInitialNodeIdsList());
-            }
         }
     }
 
@@ -477,7 +486,7 @@ public final class ControlAgent implements AutoCloseable {
         Optional<String> obstacle = boundId.isEmpty()
                 ? seeds.findJoinObstacle(clusterId)
                 : Optional.of("data_dir belongs to cluster id %s, but control has %s".formatted(boundId, clusterId));
-        obstacle.ifPresent(joinLog::warn);
+        obstacle.ifPresent(this::recordRefusal);
         return obstacle.isEmpty();
     }
 

@@ -24,6 +24,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The client side of control. Reports find the leader, and the operator's calls follow them. */
@@ -37,6 +38,7 @@ final class ControlClient implements ClusterAdmin {
     private final ViewStore views;
     private final ReportExchange reports;
     private final BooleanSupplier hasStorageFailure;
+    private final Supplier<OptionalInt> contactNodeId;
 
     /** By recipient, because a node whose call has timed out asks other nodes, or itself, for the leader. */
     private final Map<Integer, Long> roundTripsMs = new HashMap<>();
@@ -56,6 +58,7 @@ final class ControlClient implements ClusterAdmin {
 
     ControlClient(
             List<Integer> seedIds,
+            Supplier<OptionalInt> contactNodeId,
             PeerChannels channels,
             ViewStore views,
             BooleanSupplier hasStorageFailure,
@@ -63,10 +66,13 @@ final class ControlClient implements ClusterAdmin {
         this.hasStorageFailure = hasStorageFailure;
         this.runtime = runtime;
         this.seedIds = seedIds;
+        this.contactNodeId = contactNodeId;
         this.channels = channels;
         this.views = views;
         this.reports = new ReportExchange(channels, runtime);
-        this.leaderId = seedIds.getFirst();
+        this.leaderId = listOtherCandidateIds()
+                .findFirst()
+                .orElseGet(() -> getControlHostIds().getFirst());
     }
 
     BindableService getReportService() {
@@ -217,12 +223,19 @@ final class ControlClient implements ClusterAdmin {
     }
 
     void selectNextCandidate() {
-        List<Integer> candidateIds = Stream.concat(getControlHostIds().stream(), seedIds.stream())
+        List<Integer> candidateIds = Stream.concat(getControlHostIds().stream(), listOtherCandidateIds())
                 .distinct()
                 .sorted()
                 .toList();
         nextCandidateIndex = (nextCandidateIndex + 1) % candidateIds.size();
         leaderId = candidateIds.get(nextCandidateIndex);
+    }
+
+    /** A cluster of one node reports only to itself. */
+    private Stream<Integer> listOtherCandidateIds() {
+        return views.get().getNodeCount() == 1
+                ? Stream.empty()
+                : Stream.concat(seedIds.stream(), contactNodeId.get().stream().boxed());
     }
 
     private ControlGrpc.ControlBlockingStub createStub(int nodeId, long timeoutMs) {

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.control.plan.Planner;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ReportResponse;
 import com.dellwyn.skyline.server.replication.Replica;
@@ -24,13 +25,11 @@ final class ControlLeader {
 
     private final NodeRuntime runtime;
     private final ControlOptions options;
-    private final ViewStore views;
     private final ControlStateMachine stateMachine;
     private final Replica<Boolean> replica;
     private final long term;
     private final long epochId;
     private final Planner planner;
-    private final SoleMemberFence fence;
     private final ClusterBootstrap bootstrap;
     private final ReportTable reports;
 
@@ -55,8 +54,6 @@ final class ControlLeader {
 
         this.options = options;
         this.bootstrap = new ClusterBootstrap(options, views, runtime);
-        this.views = views;
-        this.fence = views.getFence();
         this.stateMachine = stateMachine;
         this.replica = replica;
         this.term = term;
@@ -99,15 +96,9 @@ final class ControlLeader {
                     .setSupersededReason(supersededReason.get())
                     .build();
         }
-        // Its configuration would let a copy of this node found or run the cluster without the new member.
-        if (options.isConfiguredAlone()
-                && senderId != options.getNodeId()
-                && Math.max(state.getMembersCount(), views.get().getNodeCount()) <= 1) {
-            throw Status.FAILED_PRECONDITION
-                    .withDescription(
-                            "Node %d is configured as a cluster of one. Add node %d to its seeds and restart it"
-                                    .formatted(options.getNodeId(), senderId))
-                    .asRuntimeException();
+        if (senderId != options.getNodeId()
+                && (state.getVersion() == 0 ? options.isConfiguredAlone() : state.getMembersCount() == 1)) {
+            throw SingleNodeGuard.createRefusal(options.getNodeId());
         }
         boolean requestsState = state.getVersion() == 0
                 ? bootstrap.inspectReport(report)
@@ -119,14 +110,8 @@ final class ControlLeader {
         if (deferral.isPresent()) {
             return deferral.get();
         }
-        ReportResponse.Builder response = reports.acceptReport(report, state, runtime.getMonotonicMs()).toBuilder();
-        if (state.getVersion() == 0) {
-            bootstrap
-                    .findBlockedState()
-                    .filter(view -> view.getVersion() > report.getStateVersion())
-                    .ifPresent(response::setState);
-        }
-        return response.setRequestsState(requestsState)
+        return reports.acceptReport(report, state, runtime.getMonotonicMs()).toBuilder()
+                .setRequestsState(requestsState)
                 .setClusterLoad(clusterLoad)
                 .build();
     }
@@ -141,7 +126,9 @@ final class ControlLeader {
             clusterLoad = assessor.assessLoad(state, reports.createObservation(nowMs, state.getMembersCount()));
         }
         long elapsedMs = nowMs - lastRoundMs;
-        if (state.getVersion() > 0 && elapsedMs < Observation.computeReportIntervalMs(state.getMembersCount())) {
+        if (state.getVersion() > 0
+                && !state.getInitializing()
+                && elapsedMs < Observation.computeReportIntervalMs(state.getMembersCount())) {
             return;
         }
         lastRoundMs = nowMs;
@@ -172,6 +159,22 @@ final class ControlLeader {
                 .setControlLeader(options.getNodeId())
                 .addAllProblems(state.getVersion() == 0 ? List.of(bootstrap.getObstacle()) : List.of())
                 .build();
+    }
+
+    /** Returns what the creation of the cluster waits for, or empty. Thread-safe. */
+    String describeCreation() {
+        ClusterState state = stateMachine.getState();
+        if (state.getVersion() == 0) {
+            return bootstrap.getObstacle();
+        }
+        List<Integer> downIds = state.getMembersList().stream()
+                .filter(Member::getDown)
+                .map(Member::getNodeId)
+                .toList();
+        return state.getInitializing()
+                ? "Waiting for a leader of every partition%s."
+                        .formatted(downIds.isEmpty() ? "" : ". Start nodes " + downIds)
+                : "";
     }
 
     void drainNode(int nodeId) {
@@ -233,7 +236,7 @@ final class ControlLeader {
     }
 
     private void commitChange(ClusterState before, ClusterState after) {
-        commitState(fence.recordGrowth(before, after));
+        commitState(after);
         List<String> changes = StateChanges.describeChanges(before, after);
         if (!changes.isEmpty()) {
             LOG.info("State version {}: {}", after.getVersion(), String.join("; ", changes));

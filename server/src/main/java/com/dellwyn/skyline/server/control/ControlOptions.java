@@ -2,7 +2,6 @@ package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.Member;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,23 +12,21 @@ import java.util.Optional;
  * @param seedIds sorted
  * @param initialNodeCount how many nodes must report before a new cluster places its partitions
  * @param configuredAddresses by node, the peer address that this node dials instead of the one in its view
- * @param peersFile see {@link PeersFile}
  */
 public record ControlOptions(
         Member member,
         List<Integer> seedIds,
         int initialNodeCount,
         ControlPolicy policy,
-        String clusterName,
-        Map<Integer, String> configuredAddresses,
-        Path peersFile) {
+
+        Map<Integer, String> configuredAddresses) {
     private static final int MAX_FOUNDER_COUNT = 3;
 
     int getNodeId() {
         return member.getNodeId();
     }
 
-    /** Returns whether the configuration is that of a cluster of one. The last seed of a larger cluster has it too. */
+    /** Returns whether {@code init} creates a cluster of one node from this configuration. */
     boolean isConfiguredAlone() {
         return seedIds.equals(List.of(getNodeId())) && initialNodeCount == 1;
     }
@@ -40,7 +37,7 @@ public record ControlOptions(
     }
 
     /** Returns the members with which a new cluster creates its control group. */
-    List<Integer> getFounderIds() {
+    public List<Integer> getFounderIds() {
         return seedIds.subList(0, Math.min(seedIds.size(), MAX_FOUNDER_COUNT));
     }
 }

@@ -5,11 +5,17 @@ import com.dellwyn.skyline.api.DrainNodeResponse;
 import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.proto.AcceptClusterRequest;
 import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.ConfirmSingleNodeRequest;
 import com.dellwyn.skyline.server.proto.ControlGrpc;
-import com.dellwyn.skyline.server.proto.GrowthNotice;
+import com.dellwyn.skyline.server.proto.FoundingStatus;
+import com.dellwyn.skyline.server.proto.FoundingStatusRequest;
+import com.dellwyn.skyline.server.proto.LeaderAnnouncement;
+import com.dellwyn.skyline.server.proto.LeaderAnnouncementResponse;
 import com.dellwyn.skyline.server.proto.LocalStateRequest;
 import com.dellwyn.skyline.server.proto.LocalStateResponse;
+import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ReportResponse;
 import com.dellwyn.skyline.server.replication.Replica;
@@ -17,12 +23,12 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -41,15 +47,21 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private final ControlOptions options;
     private final ViewStore views;
     private final UnrecordedAddresses unrecordedAddresses = new UnrecordedAddresses();
-    private final GrowthExchange growths;
+    private final FoundingParticipant founding;
+    private final SingleNodeGuard singleNode;
     private final ScheduledExecutorService leaderThread;
-    private final Map<Integer, Long> earlyStateVersions = new ConcurrentHashMap<>();
     private volatile @Nullable LocalReplica localReplica;
     private volatile @Nullable ControlLeader leader;
+    private volatile OptionalInt contactNodeId = OptionalInt.empty();
 
-    ControlService(ControlOptions options, ViewStore views, GrowthExchange growths, NodeRuntime runtime) {
-
-        this.growths = growths;
+    ControlService(
+            ControlOptions options,
+            ViewStore views,
+            FoundingParticipant founding,
+            SingleNodeGuard singleNode,
+            NodeRuntime runtime) {
+        this.founding = founding;
+        this.singleNode = singleNode;
         this.runtime = runtime;
         leaderThread = runtime.createScheduler("control-leader");
 
@@ -74,9 +86,13 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
         return local != null && local.stateMachine().getState().getVersion() > 0;
     }
 
-    /** Returns the state version of each node that has reported to this one before this one had a view. */
-    Map<Integer, Long> getEarlyStateVersions() {
-        return Map.copyOf(earlyStateVersions);
+    boolean isLeading() {
+        return findLeader().isPresent() && hasState();
+    }
+
+    /** Returns the last node with a later state that has contacted this one, whose view and seeds may lead to no such node. */
+    OptionalInt getContactNodeId() {
+        return contactNodeId;
     }
 
     Map<Integer, String> getUnrecordedAddresses() {
@@ -90,12 +106,13 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
 
     @Override
     public void sendReport(NodeReport report, StreamObserver<ReportResponse> observer) {
-        respond(
-                observer,
-                () -> findLeader()
-                        .filter(_ -> isLeaderKnown())
-                        .map(current -> current.acceptReport(report))
-                        .orElseGet(() -> redirectReport(report)));
+        respond(observer, () -> {
+            singleNode.checkCaller(report.getMember().getNodeId(), report.getClusterId());
+            return findLeader()
+                    .filter(_ -> isLeaderKnown())
+                    .map(current -> current.acceptReport(report))
+                    .orElseGet(() -> redirectReport(report));
+        });
     }
 
     @Override
@@ -108,14 +125,34 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
                 () -> LocalStateResponse.newBuilder()
                         .setListsMember(listsMember)
                         .setState(listsMember ? ClusterState.getDefaultInstance() : view.getState())
-                        .addAllFounderNodeIds(options.getFounderIds())
                         .addAllControlFounderIds(views.getControlFounderIds())
                         .build());
     }
 
     @Override
-    public void exchangeGrowths(GrowthNotice notice, StreamObserver<GrowthNotice> observer) {
-        respond(observer, () -> growths.acceptNotice(notice));
+    public void announceLeader(LeaderAnnouncement request, StreamObserver<LeaderAnnouncementResponse> observer) {
+        respond(observer, () -> {
+            singleNode.checkCaller(request.getNodeId(), request.getClusterId());
+            if (!hasState()) {
+                recordContact(request.getNodeId(), request.getPeerAddress(), request.getClusterId());
+            }
+            return LeaderAnnouncementResponse.getDefaultInstance();
+        });
+    }
+
+    @Override
+    public void getFoundingStatus(FoundingStatusRequest request, StreamObserver<FoundingStatus> observer) {
+        respondWithFoundingStatus(observer, () -> {});
+    }
+
+    @Override
+    public void acceptCluster(AcceptClusterRequest request, StreamObserver<FoundingStatus> observer) {
+        respondWithFoundingStatus(observer, () -> founding.acceptCluster(request));
+    }
+
+    @Override
+    public void confirmSingleNode(ConfirmSingleNodeRequest request, StreamObserver<FoundingStatus> observer) {
+        respondWithFoundingStatus(observer, () -> singleNode.confirmSingleNode(request.getClusterId()));
     }
 
     @Override
@@ -140,8 +177,13 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private ReportResponse redirectReport(NodeReport report) {
         ReportResponse.Builder response = ReportResponse.newBuilder();
         ClusterState state = views.get().getState();
-        if (state.getVersion() == 0) {
-            earlyStateVersions.put(report.getMember().getNodeId(), report.getStateVersion());
+        Member sender = report.getMember();
+        founding.recordReporter(sender.getNodeId());
+        // A node that the view lacks may be of an abandoned history, and must first be admitted by a leader.
+        if (report.getStateVersion() > state.getVersion()
+                && (state.getVersion() == 0
+                        || views.get().findMember(sender.getNodeId()).isPresent())) {
+            recordContact(sender.getNodeId(), sender.getPeerAddress(), report.getClusterId());
         }
         ProcessFence.findSupersededReason(report.getIdentity(), state).ifPresent(response::setSupersededReason);
         if (response.getSupersededReason().isEmpty()) {
@@ -152,6 +194,8 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
                 ? local.replica().getLeaderNodeId()
                 : state.getControlGroup().getTargetNodeIdsList().stream()
                         .mapToInt(Integer::intValue)
+                        .limit(1)
+                        .filter(nodeId -> nodeId != options.getNodeId())
                         .findFirst();
         leaderId.ifPresent(nodeId -> {
             response.setLeaderNodeId(nodeId);
@@ -163,6 +207,28 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
             response.setState(state);
         }
         return response.build();
+    }
+
+    private void recordContact(int nodeId, String peerAddress, String clusterId) {
+        if (views.getClusterId().isEmpty() || views.getClusterId().equals(clusterId)) {
+            views.addAddressHint(nodeId, peerAddress);
+            contactNodeId = OptionalInt.of(nodeId);
+        }
+    }
+
+    /** Runs {@code action} first, on a thread that may wait for the disk. */
+    private void respondWithFoundingStatus(StreamObserver<FoundingStatus> observer, Runnable action) {
+        runtime.startVirtualThread(() -> respond(observer, () -> {
+            try {
+                action.run();
+            } catch (UncheckedIOException e) {
+                throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
+            }
+            return founding.createStatus()
+                    .setBlockingReason(
+                            findLeader().map(ControlLeader::describeCreation).orElse(""))
+                    .build();
+        }));
     }
 
     /** A replica whose thread is blocked knows no leader, but cannot announce the end of its leadership. */

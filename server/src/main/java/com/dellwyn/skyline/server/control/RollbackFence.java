@@ -149,10 +149,9 @@ final class RollbackFence {
         try {
             LocalStateResponse answer = client.fetchStateUnlessMember(seedId, options.getNodeId());
             ClusterState view = views.get().getState();
-            // A restored cluster of one must exit itself: see GrowthExchange.
+            // A restored cluster of one must exit itself: see SingleNodeGuard.
             if (Lineage.hasJoinedAfterFork(options.getNodeId(), view, answer.getState())
-                    && SoleMemberFence.listGrowths(answer.getState()).size()
-                            >= SoleMemberFence.listGrowths(view).size()) {
+                    && answer.getState().getMembersCount() > 1) {
                 addAddressHints(answer.getState());
                 NodeReport check = NodeReport.newBuilder()
                         .setMember(options.member())

@@ -60,7 +60,7 @@ final class SeedSurvey {
         for (String otherId : clusterIds.values()) {
             if (!otherId.equals(clusterId) && isMajority(Collections.frequency(clusterIds.values(), otherId))) {
                 throw new ClusterMismatchException(
-                        "data_dir belongs to cluster id %s, but the seeds have the cluster ids %s. Keep data_dir, which may hold the only copy of its cluster's trucks. If the seeds have lost their disks and created a new cluster, export that, stop them, move their directories aside, and start this node before them. If theirs is the intended cluster, give this node another data_dir"
+                        "data_dir belongs to cluster id %s, but the seeds have the cluster ids %s. Keep data_dir, which may hold the only copy of its cluster's trucks. If init was run on seeds that had lost their disks, back up their new cluster, stop them, move their directories aside, and start this node before them. If theirs is the intended cluster, give this node another data_dir"
                                 .formatted(clusterId, clusterIds));
             }
         }

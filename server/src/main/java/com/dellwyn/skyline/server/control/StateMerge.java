@@ -48,9 +48,6 @@ final class StateMerge {
                 .forEach(member -> members.put(member.getNodeId(), member));
         state.getMembersList().forEach(member -> members.put(member.getNodeId(), member));
         listMovedMembers(state, view).forEach(member -> members.put(member.getNodeId(), member));
-        if (view.getGrowthsCount() > state.getGrowthsCount()) {
-            merged.clearGrowths().addAllGrowths(view.getGrowthsList());
-        }
         return merged.clearMembers().addAllMembers(members.values()).build();
     }
 

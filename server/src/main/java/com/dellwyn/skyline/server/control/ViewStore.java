@@ -13,8 +13,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +43,6 @@ public final class ViewStore implements Supplier<ClusterView> {
 
     private final int nodeId;
     private final ClusterBinding binding;
-    private final SoleMemberFence fence;
     private final Map<Integer, String> addressHints = new ConcurrentHashMap<>();
 
     /** See {@link StoredState#getUnconfirmedGroupIdsList}. */
@@ -54,13 +55,14 @@ public final class ViewStore implements Supplier<ClusterView> {
     private volatile StateView view;
     private volatile List<Integer> controlFounderIds;
     private volatile boolean hasControlReplica;
+    private volatile boolean hasAcceptedCluster;
+    private volatile boolean isSingleNodeConfirmed;
     private volatile Set<Integer> suspendedGroupIds = Set.of();
 
     /** Loads the stored view. Throws {@link ClusterMismatchException} if it does not fit the arguments. */
     public ViewStore(Path dataDirectory, int nodeId, int partitionCount) {
         this.file = dataDirectory.resolve(FILE_NAME);
         this.nodeId = nodeId;
-        this.fence = new SoleMemberFence(dataDirectory);
         this.view = StateView.createEmpty(partitionCount);
         Optional<StoredState> stored = readFile();
         if (stored.isPresent() && stored.get().getNodeId() != nodeId) {
@@ -73,7 +75,13 @@ public final class ViewStore implements Supplier<ClusterView> {
         Optional<ClusterState> state = stored.map(StoredState::getState);
         binding = new ClusterBinding(
                 dataDirectory, file, state.map(ClusterState::getClusterId).orElse(""));
-        state.ifPresent(this::publishState);
+        isSingleNodeConfirmed = stored.map(StoredState::getSingleNodeConfirmed).orElse(false);
+        if (state.isPresent() && state.get().getVersion() == 0) {
+            hasAcceptedCluster = true;
+            hasControlReplica = true;
+        } else {
+            state.ifPresent(this::publishState);
+        }
     }
 
     /** Returns the cluster id of the data directory, or empty until the node first joins a cluster. */
@@ -151,8 +159,50 @@ public final class ViewStore implements Supplier<ClusterView> {
                 || !StateView.getHostNodeIds(view.getPlacement(groupId)).contains(nodeId);
     }
 
-    SoleMemberFence getFence() {
-        return fence;
+    /** Returns whether this founder has accepted its cluster id from {@code init}, and had no view when it last started. */
+    boolean hasAcceptedCluster() {
+        return hasAcceptedCluster;
+    }
+
+    /** Makes an empty node a founder of {@code clusterId}, durably. Returns false if the node has a cluster id. */
+    synchronized boolean tryAcceptCluster(String clusterId, List<Integer> founderIds) {
+        if (!getClusterId().isEmpty()) {
+            return false;
+        }
+        // One atomic write has both, and a restart completes the binding from it.
+        writeFile(StoredState.newBuilder()
+                .setState(ClusterState.newBuilder().setClusterId(clusterId))
+                .addAllControlFounderIds(founderIds));
+        binding.bindTo(clusterId);
+        setControlFounderIds(founderIds);
+        hasAcceptedCluster = true;
+        return true;
+    }
+
+    /** See {@link SingleNodeGuard}. */
+    boolean needsSingleNodeConfirmation() {
+        StateView current = view;
+        return current.getNodeCount() == 1 && !current.getState().getSingleNode() && !isSingleNodeConfirmed;
+    }
+
+    /** Returns after the sync. */
+    synchronized void setSingleNodeConfirmed(boolean isConfirmed) {
+        writeFile(createStoredState(unconfirmedGroupIds).setSingleNodeConfirmed(isConfirmed));
+        isSingleNodeConfirmed = isConfirmed;
+    }
+
+    /**
+     * Returns the nodes that a group's only voter must hear from at a start, because its disk may be from before the group
+     * grew. Those are the {@code seedIds}, or the members if it has the only copy of a partition and no other seed.
+     */
+    public List<Integer> listWitnessIds(List<Integer> seedIds) {
+        ClusterState state = view.getState();
+        boolean needsMembers = seedIds.equals(List.of(nodeId))
+                && state.getPartitionsList().stream()
+                        .anyMatch(group -> StateView.getVoterNodeIds(group).equals(seedIds));
+        return needsMembers || state.getMembersCount() == 1
+                ? state.getMembersList().stream().map(Member::getNodeId).toList()
+                : seedIds;
     }
 
     /** Records the address of a node that the view may not list. */
@@ -160,9 +210,12 @@ public final class ViewStore implements Supplier<ClusterView> {
         addressHints.put(peerId, address);
     }
 
-    /** Binds the data directory to {@code clusterId}, unless it is bound to that already. */
-    void bindCluster(String clusterId) {
-        binding.bindTo(clusterId);
+    /** Binds the data directory to {@code clusterId}. Returns false if it is bound to another id. */
+    synchronized boolean tryBindCluster(String clusterId) {
+        if (getClusterId().isEmpty()) {
+            binding.bindTo(clusterId);
+        }
+        return getClusterId().equals(clusterId);
     }
 
     /** Returns why a node that is configured with {@code partitionCount} cannot follow {@code state}, or empty. */
@@ -182,7 +235,7 @@ public final class ViewStore implements Supplier<ClusterView> {
         findPartitionMismatch(view.getPartitionCount(), state).ifPresent(reason -> {
             throw new ClusterMismatchException(reason);
         });
-        bindCluster(state.getClusterId());
+        binding.bindTo(state.getClusterId());
         view = new StateView(state);
         // A node that was suspended does not find its removal in its own log.
         suspendedGroupIds = Stream.concat(Stream.of(state.getControlGroup()), state.getPartitionsList().stream())
@@ -198,21 +251,31 @@ public final class ViewStore implements Supplier<ClusterView> {
     synchronized void saveState() {
         List<Integer> groupIds = List.copyOf(unconfirmedGroupIds);
         try {
+            writeFile(createStoredState(groupIds));
+        } catch (UncheckedIOException e) {
+            LOG.warn("{}", e.getMessage());
+        }
+        savedGroupIds = Set.copyOf(groupIds);
+    }
+
+    private StoredState.Builder createStoredState(Collection<Integer> groupIds) {
+        return StoredState.newBuilder()
+                .setState(view.getState())
+                .addAllControlFounderIds(getControlFounderIds())
+                .addAllUnconfirmedGroupIds(groupIds)
+                .setSingleNodeConfirmed(isSingleNodeConfirmed);
+    }
+
+    private void writeFile(StoredState.Builder stored) {
+        try {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             try (OutputStream output = new GZIPOutputStream(bytes)) {
-                StoredState.newBuilder()
-                        .setNodeId(nodeId)
-                        .setState(view.getState())
-                        .addAllControlFounderIds(getControlFounderIds())
-                        .addAllUnconfirmedGroupIds(groupIds)
-                        .build()
-                        .writeTo(output);
+                stored.setNodeId(nodeId).build().writeTo(output);
             }
             AtomicFiles.replaceContent(file, bytes.toByteArray());
         } catch (IOException e) {
-            LOG.warn("Cannot write {}: {}", file, e.toString());
+            throw new UncheckedIOException("Cannot write %s: %s".formatted(file, e), e);
         }
-        savedGroupIds = Set.copyOf(groupIds);
     }
 
     private Optional<StoredState> readFile() {

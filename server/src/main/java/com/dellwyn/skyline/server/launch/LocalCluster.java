@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.launch;
 
+import com.dellwyn.skyline.server.control.ClusterInitializer;
 import com.dellwyn.skyline.server.node.ConfigException;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.proto.NodeSettings;
@@ -8,9 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -83,11 +86,12 @@ public final class LocalCluster {
                 .orElseThrow(() -> new LaunchException("The cluster has no node " + nodeId));
     }
 
-    /** Returns when every node serves. After a failure, the nodes that this call started are stopped again. */
+    /** Creates the cluster if no node has one, and returns when every node serves. After a failure, the nodes that this call started are stopped again. */
     public void startStoppedNodes() {
         List<Integer> startedNodeIds = new ArrayList<>();
         try {
             spawnStoppedNodes(_ -> true, startedNodeIds);
+            initializeIfNew();
             NodeLauncher.waitUntilReady(getNodes());
         } catch (LaunchException | ConfigException e) {
             NodeLauncher.stopProcesses(
@@ -103,7 +107,7 @@ public final class LocalCluster {
 
     /**
      * Configures one more node like the first, on free ports, and returns its id. Does not start it. A cluster of one
-     * node admits it only after a restart of that node, which loads the longer seed list.
+     * node does not admit it.
      */
     public int addNode() {
         int nodeId = getNodes().getLast().id() + 1;
@@ -139,6 +143,31 @@ public final class LocalCluster {
     public void stop() {
         NodeLauncher.stopProcesses(getNodes());
         getNodes().forEach(node -> directory.checkUnlocked(node.id()));
+    }
+
+    /** The directory lists every node, so it also shows that a cluster of one node has never grown. */
+    private void initializeIfNew() {
+        List<NodeProcess> nodes = getNodes();
+        Map<Integer, String> addresses = nodes.stream()
+                .collect(Collectors.toMap(
+                        NodeProcess::id, node -> node.loadConfig().getSettings().getAdvertisedPeerAddress()));
+        NodeConfig config = nodes.getFirst().loadConfig();
+        if (!addresses.keySet().containsAll(config.getSettings().getSeedsMap().keySet())) {
+            // The nodes belong to a cluster with seeds elsewhere.
+            return;
+        }
+        try (OperatorSession session = new OperatorSession(config, addresses)) {
+            ClusterInitializer initializer = session.createInitializer(addresses.keySet());
+            try {
+                NodeLauncher.repeatWhileRunning(nodes, initializer::advanceCreation);
+            } catch (ClusterInitializer.ClusterExistsException e) {
+                if (nodes.size() == 1 && initializer.isConfirmationDue()) {
+                    NodeLauncher.repeatWhileRunning(nodes, () -> initializer.advanceConfirmation(config.getNodeId()));
+                }
+            }
+        } catch (IllegalStateException e) {
+            throw new LaunchException("Cannot create the cluster: " + e.getMessage(), e);
+        }
     }
 
     private void spawnStoppedNodes(Predicate<NodeProcess> filter, List<Integer> startedNodeIds) {

@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -81,6 +83,18 @@ final class NodeLauncher {
                 throw createFailure(node, "was not ready after " + READY_TIMEOUT.toSeconds() + " s");
             }
         }
+    }
+
+    /** See {@link OperatorSession#repeatAttempt}. Throws at the timeout, or if one of {@code nodes} exits. */
+    static void repeatWhileRunning(List<NodeProcess> nodes, Supplier<Optional<String>> attempt) {
+        Supplier<Optional<String>> checkedAttempt = () -> {
+            nodes.forEach(NodeLauncher::checkRunning);
+            return attempt.get();
+        };
+        OperatorSession.repeatAttempt(checkedAttempt, READY_TIMEOUT).ifPresent(reason -> {
+            throw new LaunchException(
+                    "The cluster was not created after %d s. %s".formatted(READY_TIMEOUT.toSeconds(), reason));
+        });
     }
 
     /** Sends SIGTERM, and SIGKILL to the nodes that are still running after a timeout. */

@@ -76,7 +76,8 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
                 groupId -> StateView.getPossibleVoterNodeIds(views.get().getPlacement(groupId)));
         raftHost.setExistenceHint(groupId -> Lineage.mayHaveHadLeader(views.get(), groupId));
         raftHost.setRejoinGuard(new RejoinRecorder(views, runtime));
-        raftHost.setSeedNodeIds(List.copyOf(config.getSettings().getSeedsMap().keySet()));
+        raftHost.setSeedNodeIds(views.listWitnessIds(
+                List.copyOf(config.getSettings().getSeedsMap().keySet())));
         partitionRole = resources.addResource(new PartitionRole(
                 nodeId,
                 config.getDataDirectory(),

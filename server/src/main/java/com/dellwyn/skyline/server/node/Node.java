@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.node;
 
-import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.control.ControlAgent;
 import com.dellwyn.skyline.server.control.ControlOptions;
@@ -23,9 +22,7 @@ import com.dellwyn.skyline.server.transport.PeerIdentity;
 import com.dellwyn.skyline.server.transport.PeerNetwork;
 import io.grpc.BindableService;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -61,7 +58,7 @@ final class Node implements AutoCloseable {
         config.checkExposure();
         config.checkSecurityFiles();
         GatewayOptions gatewayOptions = createGatewayOptions().withAllowedOrigins(settings.getAllowedOriginsList());
-        lockDataDirectory();
+        resources.addResource(DataDirectory.lockDirectory(config.getDataDirectory()));
         WarmupSchedule warmup = WarmupSchedule.startWarmup(config);
         CompilerDirectives.applyIfEnabled(config.getDataDirectory());
         HeapTrimmer.startIfSupported(resources);
@@ -110,15 +107,30 @@ final class Node implements AutoCloseable {
                 Versions.getBuildVersion(),
                 settings.getRolesList(),
                 settings.getPeerAddress());
+        metrics.getRegistry()
+                .gauge(
+                        "skyline.node.waiting",
+                        agent,
+                        current -> current.findWaitingReason().isPresent() ? 1 : 0);
+        // A wait for the operator has no time limit, so a service manager must see meanwhile that the node is alive.
+        Optional<ProbeServer> waitingServer = agent.findWaitingReason().map(reason -> {
+            LOG.info("{}", reason);
+            return gatewayResources.addResource(ProbeServer.startWhileWaiting(
+                    gatewayOptions,
+                    () -> agent.findWaitingReason().orElse("the node is starting"),
+                    metrics.getRegistry()));
+        });
         CompletableFuture.anyOf(CompletableFuture.allOf(agent.getJoined(), warmup.getKernelsEnd()), agent.getFailure())
                 .join();
+        waitingServer.ifPresent(ProbeServer::releasePort);
         if (config.hasRole(Roles.GATEWAY)) {
             FleetClient fleet = gatewayResources.addResource(
                     new FleetClient(channels, views, agent.getAdmin()::getClusterLoad, metrics.getRegistry(), runtime));
             gatewayResources.addResource(new GatewayRole(
                     runtime, gatewayOptions, fleet, channels, views, agent.getAdmin(), metrics.getRegistry()));
         } else {
-            gatewayResources.addResource(new ProbeServer(gatewayOptions, agent.getAdmin(), metrics.getRegistry()));
+            gatewayResources.addResource(
+                    ProbeServer.startForMember(gatewayOptions, agent.getAdmin(), metrics.getRegistry()));
         }
         LOG.info(
                 "Node {} has joined the cluster at {}",
@@ -132,15 +144,6 @@ final class Node implements AutoCloseable {
     public void close() {
         LOG.info("Node {} is shutting down", config.getNodeId());
         resources.close();
-    }
-
-    private void lockDataDirectory() throws IOException {
-        Path directory = AtomicFiles.createDirectories(config.getDataDirectory());
-        FileChannel lockFile = resources.addResource(
-                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
-        if (lockFile.tryLock() == null) {
-            throw new ConfigException("data_dir %s is in use by another process".formatted(directory));
-        }
     }
 
     private GatewayOptions createGatewayOptions() throws IOException {

@@ -117,9 +117,7 @@ public final class NodeConfig {
                 settings.getSeedsMap().keySet().stream().sorted().toList(),
                 settings.getInitialNodeCount(),
                 settings.getPolicy(),
-                settings.getClusterName(),
-                addresses,
-                baseDirectory.resolve("node-" + getNodeId() + ".peers").normalize());
+                addresses);
     }
 
     /** Returns this node as the control group records it. */

@@ -3,32 +3,50 @@ package com.dellwyn.skyline.server.node;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.gateway.GatewayOptions;
 import com.dellwyn.skyline.server.gateway.PublicPortGuard;
+import com.dellwyn.skyline.server.gateway.UnavailableRoute;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.metric.NoopMeterRegistry;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.auth.AuthService;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** The public port of a node without the gateway role: only the probes and the metrics. */
+/** The public port of a node without the gateway role, or without a cluster: only the probes and the metrics. */
 final class ProbeServer implements AutoCloseable {
     private static final int MAX_STREAMS_PER_CONNECTION = 100;
 
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+    private final InetSocketAddress address;
     private final Server server;
 
-    ProbeServer(GatewayOptions options, ClusterAdmin admin, PrometheusMeterRegistry registry) {
-        InetSocketAddress address = new InetSocketAddress(options.host(), options.port());
+    private ProbeServer(
+            GatewayOptions options,
+            PrometheusMeterRegistry registry,
+            MeterRegistry guardRegistry,
+            Consumer<ServerBuilder> routes) {
+        address = new InetSocketAddress(options.host(), options.port());
         ServerBuilder builder = Server.builder()
                 .workerGroup(1)
+                .meterRegistry(NoopMeterRegistry.get())
                 .maxNumConnections(options.limits().maxConnections())
                 .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
                 .disableServerHeader();
-        new PublicPortGuard(options, SystemRuntime.INSTANCE::getMonotonicNs, registry).addTo(builder);
+        new PublicPortGuard(options, SystemRuntime.INSTANCE::getMonotonicNs, guardRegistry).addTo(builder);
         TlsFiles tls = options.tls();
         if (tls == null) {
             builder.http(address);
@@ -43,21 +61,52 @@ final class ProbeServer implements AutoCloseable {
                             verifier.findAccessLevel(token.accessToken()).isPresent()))
                     .build(metrics);
         }
+        routes.accept(builder);
         server = builder.service("/healthz", (_, _) -> HttpResponse.of(HttpStatus.OK))
-                .service(
-                        "/readyz",
-                        (_, _) -> HttpResponse.of(
-                                admin.hasRejoined() && admin.hasLoadedZones()
-                                        ? HttpStatus.OK
-                                        : HttpStatus.SERVICE_UNAVAILABLE))
                 .service("/metrics", metrics)
                 .build();
         server.start().join();
+    }
+
+    static ProbeServer startForMember(GatewayOptions options, ClusterAdmin admin, PrometheusMeterRegistry registry) {
+        HttpService readiness = (_, _) -> HttpResponse.of(
+                admin.hasRejoined() && admin.hasLoadedZones() ? HttpStatus.OK : HttpStatus.SERVICE_UNAVAILABLE);
+        return new ProbeServer(options, registry, registry, builder -> builder.service("/readyz", readiness));
+    }
+
+    /** Answers every other request, {@code /readyz} included, with {@code UNAVAILABLE} and {@code reason}. */
+    static ProbeServer startWhileWaiting(
+            GatewayOptions options, Supplier<String> reason, PrometheusMeterRegistry registry) {
+        // A gauge can be registered only once, and belongs to the server that follows this one.
+        return new ProbeServer(
+                options,
+                registry,
+                new SimpleMeterRegistry(),
+                builder -> builder.serviceUnder("/", UnavailableRoute.createService(reason)));
+    }
+
+    /** Returns once another server can bind the port. */
+    void releasePort() {
+        CompletableFuture<Void> stop = server.stop();
+        // The future of the stop completes 2 s after the port has closed.
+        while (!stop.isDone() && !canBindPort()) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
     }
 
     /** Does not wait, because Armeria idles for 2 s after it has closed the port. */
     @Override
     public void close() {
         var unused = server.stop();
+    }
+
+    private boolean canBindPort() {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(address);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
     }
 }

@@ -26,7 +26,7 @@ public final class Versions {
     }
 
     /** Includes the replicated formats, so a change of one separates old and new nodes by itself. */
-    static String getPeerProtocol() {
+    public static String getPeerProtocol() {
         return "peer protocol %d, partition format %d, control format %d"
                 .formatted(PEER_PROTOCOL, Formats.VERSION, Planner.FORMAT_VERSION);
     }

@@ -3,14 +3,11 @@ package com.dellwyn.skyline.server.launch;
 import static com.dellwyn.skyline.server.launch.ClusterFixture.waitForStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.api.NodeStatus;
 import com.dellwyn.skyline.api.PartitionStatus;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.client.SkylineClient;
-import com.dellwyn.skyline.server.replication.TestFiles;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,37 +51,6 @@ final class ClusterChangeTest {
                 load.verifyAnswer();
                 waitForStatus(
                         client, status -> assertThat(status.getControlLeader()).isIn(1, addedId));
-            }
-        }
-    }
-
-    @Test
-    void growsFromOneNodeToThreeReplicasAndSurvivesTheFoundersOldDisk() throws IOException {
-        try (ClusterFixture fixture = new ClusterFixture(directory, 1)) {
-            LocalCluster cluster = fixture.cluster;
-            cluster.startStoppedNodes();
-            cluster.addNode();
-            cluster.addNode();
-            try (SkylineClient client = fixture.openClient();
-                    ContinuousLoad load = new ContinuousLoad(client)) {
-                Path dataDirectory = cluster.getNode(1).dataDirectory();
-                cluster.stopNode(1);
-                TestFiles.copyDirectory(dataDirectory, directory.resolve("backup"));
-                cluster.startStoppedNodes();
-                waitForStatus(client, status -> assertHosts(status, List.of(1, 2, 3)));
-                load.verifyAnswer();
-
-                // The old disk says that node 1 is the only voter, and no other node runs to correct it.
-                List.of(1, 2, 3).forEach(fixture::killNode);
-                TestFiles.copyDirectory(directory.resolve("backup"), dataDirectory);
-                cluster.spawnNode(1);
-                await().atMost(ClusterFixture.TIMEOUT)
-                        .untilAsserted(() -> assertThat(cluster.getNode(1).logFile())
-                                .content()
-                                .contains("cannot rejoin: waiting to hear from nodes [2, 3]"));
-                cluster.startStoppedNodes();
-                waitForStatus(client, status -> assertHosts(status, List.of(1, 2, 3)));
-                load.verifyAnswer();
             }
         }
     }

@@ -2,7 +2,9 @@ package com.dellwyn.skyline.server.launch;
 
 import static org.awaitility.Awaitility.await;
 
+import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.client.ClientOptions;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
@@ -10,9 +12,16 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 
 /** A configured local cluster with small heaps and a short replacement delay, whose processes end with the test. */
 final class ClusterFixture implements AutoCloseable {
@@ -38,6 +47,36 @@ final class ClusterFixture implements AutoCloseable {
         await().atMost(TIMEOUT)
                 .pollInterval(Duration.ofMillis(250))
                 .untilAsserted(() -> assertion.accept(client.getStatus()));
+    }
+
+    static void extractGoldenArchive(String name, Path directory) throws IOException {
+        try (ZipInputStream archive = new ZipInputStream(ClusterFixture.class.getResourceAsStream("/golden/" + name))) {
+            for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+                Path file = directory.resolve(entry.getName());
+                Files.createDirectories(file.getParent());
+                Files.copy(archive, file);
+            }
+        }
+    }
+
+    static Update createUpdate(String truckId) {
+        return Update.newBuilder()
+                .setTruckId(truckId)
+                .setPricePerMile(1)
+                .setRating(4)
+                .setHoursLeft(8)
+                .addFixes(Fix.newBuilder().setLat(41.9).setLon(-87.6))
+                .build();
+    }
+
+    HttpResponse<String> fetchPath(int nodeId, String path) throws IOException, InterruptedException {
+        try (HttpClient client =
+                HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
+            return client.send(
+                    HttpRequest.newBuilder(URI.create(cluster.getNode(nodeId).url() + path))
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+        }
     }
 
     /** Returns a client of the nodes that are configured now. */

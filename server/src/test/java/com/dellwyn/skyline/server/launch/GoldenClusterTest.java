@@ -19,14 +19,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -189,14 +186,7 @@ final class GoldenClusterTest {
 
     /** Returns the recorded responses. */
     private JsonNode extractArchive(String release) throws IOException {
-        try (ZipInputStream archive = new ZipInputStream(
-                GoldenClusterTest.class.getResourceAsStream("/golden/cluster-" + release + ".zip"))) {
-            for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
-                Path file = directory.resolve(entry.getName());
-                Files.createDirectories(file.getParent());
-                Files.copy(archive, file);
-            }
-        }
+        ClusterFixture.extractGoldenArchive("cluster-" + release + ".zip", directory);
         return new ObjectMapper().readTree(directory.resolve("responses.json").toFile());
     }
 }

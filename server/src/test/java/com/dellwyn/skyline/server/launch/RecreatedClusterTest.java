@@ -3,9 +3,7 @@ package com.dellwyn.skyline.server.launch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.SkylineRequest;
-import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.client.StandingQuery;
@@ -84,13 +82,7 @@ final class RecreatedClusterTest {
     private static UpdateResult writeTrucks(SkylineClient client, String idPrefix) {
         UpdateResult result = null;
         for (int index = 0; index < TRUCK_COUNT; index++) {
-            result = client.applyUpdates(List.of(Update.newBuilder()
-                            .setTruckId(idPrefix + index)
-                            .setPricePerMile(1)
-                            .setRating(4)
-                            .setHoursLeft(8)
-                            .addFixes(Fix.newBuilder().setLat(41.9).setLon(-87.6))
-                            .build()))
+            result = client.applyUpdates(List.of(ClusterFixture.createUpdate(idPrefix + index)))
                     .getFirst();
             assertThat(result.getApplied()).isTrue();
         }

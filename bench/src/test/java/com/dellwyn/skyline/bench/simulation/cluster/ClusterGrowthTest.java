@@ -17,7 +17,7 @@ final class ClusterGrowthTest {
     private static final List<Integer> GROWN_IDS = List.of(1, 2, 3);
 
     @ParameterizedTest
-    @CsvSource({"1, 0", "1, 3", "1, 8", "2, 0", "2, 3", "2, 8"})
+    @CsvSource({"2, 0", "2, 3", "2, 8"})
     void clusterGrowsIfTheNewNodesStartFirst(int oldNodeCount, int delaySeconds) {
         OperatedCluster.runSeeds(oldNodeCount, operator -> {
             List<Integer> oldIds = GROWN_IDS.subList(0, oldNodeCount);

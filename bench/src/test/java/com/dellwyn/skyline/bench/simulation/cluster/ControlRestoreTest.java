@@ -17,9 +17,9 @@ import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -282,7 +282,7 @@ final class ControlRestoreTest {
             List<Update> fleet = rollBackSeparateRoles(operator, List.of(7, 8, 9), List.of(4, 5));
             operator.setSeeds(CONTROL_IDS);
             if (erasesGateway) {
-                operator.eraseDataDirectories(GATEWAY_IDS);
+                operator.eraseNodes(GATEWAY_IDS);
             }
 
             operator.startNodes(GATEWAY_IDS);
@@ -404,51 +404,19 @@ final class ControlRestoreTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void drainedFoundersOnNewMachinesAcknowledgeNothing(boolean awaitsLeaders) {
-        restoreViewFromBeforeControlMoved(
-                awaitsLeaders,
-                true,
-                operator -> assertThat(operator.tryStoreFleet(1)).isFalse());
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void gatewayWithAViewFromBeforeControlMovedFindsTheRunningControlGroup(boolean awaitsLeaders) {
-        restoreViewFromBeforeControlMoved(awaitsLeaders, false, operator -> {
-            assertThat(operator.getStatus(4).getControlLeader()).isIn(5, 6, 7);
-            List<Update> fleet = operator.storeFleet(1);
-            List.of(4, 5).forEach(id -> assertThat(operator.exportFleet(id)).hasSameElementsAs(fleet));
-        });
-    }
-
+    /** Node 1 replaces node 7 as a voter. A replica of a second control group would have brought its own log. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "founders that also lose the files beside their configurations restore the old view in a second control group",
-            withExceptions = AssertionError.class)
-    void drainedFoundersOnNewMachinesFindTheRunningControlGroup() {
-        restoreViewFromBeforeControlMoved(
-                true,
-                true,
-                operator -> assertThat(operator.getStatus(4).getControlLeader()).isIn(5, 6, 7));
-    }
-
-    /** Node 1 keeps its replica of the second group, and replaces node 7 as a voter of the first. */
-    @Test
-    @ExpectedToFail(
-            value =
-                    "both control groups have the same id and terms, so Raft keeps the founder's log as a matching prefix",
-            withExceptions = AssertionError.class)
-    void founderOfASecondControlGroupDoesNotUndoADrain() {
+    void founderThatHasMetAnOldViewDoesNotUndoADrain() {
         // A snapshot would replace the founder's log, so the interval is higher than the number of entries.
         ClusterSettings settings = new ClusterSettings(4, 2, 600, 10_000, 2, 0, Duration.ofMillis(1));
         List<String> violations = SeedRunner.findViolations(SEED_COUNT, simulation -> {
             OperatedCluster operator = new OperatedCluster(simulation, settings);
             List<Integer> laterIds = List.of(5, 6, 7);
-            startFoundersBesideOldView(operator, laterIds, true, true);
-            operator.waitUntil("the second group", () -> operator.getStatus(4).hasControlLeader());
+            startFoundersBesideOldView(operator, laterIds, true);
+            operator.runFor(30);
+            assertThat(operator.getStatus(4).hasControlLeader())
+                    .as("a second control group")
+                    .isFalse();
             operator.runFor(3);
             operator.killNodes(List.of(1));
             operator.runFor(18);
@@ -504,7 +472,7 @@ final class ControlRestoreTest {
 
     /** Drains and empties the founders while gateway 4 is down, and starts them while {@code laterIds} are down. */
     private static List<Update> startFoundersBesideOldView(
-            OperatedCluster operator, List<Integer> laterIds, boolean awaitsLeaders, boolean losesMachines) {
+            OperatedCluster operator, List<Integer> laterIds, boolean awaitsLeaders) {
         operator.setRoles(List.of(4), Roles.GATEWAY);
         operator.cluster.start();
         operator.waitUntil(
@@ -517,8 +485,7 @@ final class ControlRestoreTest {
         operator.waitUntilReady(laterIds);
         FIRST_IDS.forEach(id -> operator.drainNode(id, 5));
         List<Update> fleet = operator.storeFleet(5);
-        operator.eraseDataDirectories(FIRST_IDS);
-        operator.eraseNodes(losesMachines ? FIRST_IDS : List.of());
+        operator.eraseNodes(FIRST_IDS);
         operator.runFor(7);
         operator.killNodes(laterIds);
 
@@ -527,19 +494,22 @@ final class ControlRestoreTest {
         return fleet;
     }
 
-    private static void restoreViewFromBeforeControlMoved(
-            boolean awaitsLeaders, boolean losesMachines, Consumer<OperatedCluster> check) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void drainedFoundersOnNewMachinesFindTheRunningControlGroup(boolean awaitsLeaders) {
         OperatedCluster.runSeeds(4, operator -> {
             List<Integer> laterIds = List.of(5, 6, 7);
-            List<Update> fleet = startFoundersBesideOldView(operator, laterIds, awaitsLeaders, losesMachines);
+            List<Update> fleet = startFoundersBesideOldView(operator, laterIds, awaitsLeaders);
             assertThat(operator.tryStoreFleet(1))
                     .as("a second history acknowledges updates")
                     .isFalse();
+
             operator.startNodes(laterIds);
             operator.runFor(15);
-
             assertThat(operator.exportFleet(5)).hasSameElementsAs(fleet);
-            check.accept(operator);
+            assertThat(operator.getStatus(4).getControlLeader()).isIn(5, 6, 7);
+            List<Update> updatedFleet = operator.storeFleet(1);
+            List.of(4, 5).forEach(id -> assertThat(operator.exportFleet(id)).hasSameElementsAs(updatedFleet));
         });
     }
 
@@ -713,6 +683,9 @@ final class ControlRestoreTest {
         disks.forEach((machine, disk) -> {
             machine.stop(true);
             machine.restoreDisk(disk);
+            if (!usesOldDisks) {
+                run.cluster.forceRecovery(machine.getNodeId(), Set.of());
+            }
             machine.start();
         });
         run.awaitRecovery();
@@ -744,6 +717,8 @@ final class ControlRestoreTest {
         operator.eraseNodes(CONTROL_IDS);
         if (usesOldDisks) {
             CONTROL_IDS.forEach(id -> operator.getMachine(id).restoreDisk(oldDisks.get(id - 1)));
+        } else {
+            CONTROL_IDS.forEach(id -> operator.cluster.forceRecovery(id, Set.of()));
         }
         operator.startNodes(CONTROL_IDS);
         // Each absence of the gateway raises the version.

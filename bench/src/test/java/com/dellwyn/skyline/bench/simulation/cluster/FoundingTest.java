@@ -8,38 +8,23 @@ import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.simulation.SimulatedDisk;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Founders lose their disks while other nodes have the cluster's data. */
 final class FoundingTest {
     private static final List<Integer> FOUNDER_IDS = List.of(1, 2, 3);
 
     @Test
-    void emptyFoundersWaitForAFormerMember() {
-        restartEmptyFounders(operator -> operator.eraseDataDirectories(FOUNDER_IDS));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "founders that also lose the files beside their configurations create a second cluster",
-            withExceptions = AssertionError.class)
     void foundersOnNewMachinesWaitForAFormerMember() {
-        restartEmptyFounders(operator -> operator.eraseNodes(FOUNDER_IDS));
-    }
-
-    private static void restartEmptyFounders(Consumer<OperatedCluster> diskLoss) {
         OperatedCluster.runSeeds(3, operator -> {
             operator.setRoles(FOUNDER_IDS, Roles.CONTROL, Roles.COORDINATOR, Roles.GATEWAY);
             operator.startNodes(List.of(1, 2, 3, 4));
             List<Update> fleet = operator.storeFleet(1);
             operator.killNodes(List.of(4));
-            diskLoss.accept(operator);
+            operator.eraseNodes(FOUNDER_IDS);
             operator.setRoles(FOUNDER_IDS, Roles.ALL.toArray(String[]::new));
 
             operator.startNodes(FOUNDER_IDS);
@@ -49,13 +34,15 @@ final class FoundingTest {
                     .isFalse();
 
             operator.startNodes(List.of(4));
+            assertThat(operator.exportFleet(1)).hasSameElementsAs(fleet);
+            operator.recoverControl(FOUNDER_IDS, Set.of());
             operator.waitUntilReady(FOUNDER_IDS);
             assertThat(operator.exportFleet(1)).hasSameElementsAs(fleet);
         });
     }
 
     @Test
-    void foundersOnNewMachinesRestoreTheClusterOfARunningMember() {
+    void foundersOnNewMachinesJoinTheClusterOfARunningMember() {
         OperatedCluster.runSeeds(4, operator -> {
             operator.setRoles(List.of(4), Roles.GATEWAY);
             operator.cluster.start();
@@ -79,7 +66,7 @@ final class FoundingTest {
             operator.cluster.start();
             List<Update> fleet = operator.storeFleet(1);
             operator.setSeeds(List.of(1));
-            operator.eraseDataDirectories(List.of(1));
+            operator.eraseNodes(List.of(1));
 
             operator.startNodes(List.of(1));
             operator.waitUntilReady(List.of(1));
@@ -119,18 +106,17 @@ final class FoundingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true", "true, false", "false, false"})
-    void controlIsRestoredAfterAFounderWasReplaced(boolean updatesSeeds, boolean losesMachines) {
+    @ValueSource(booleans = {false, true})
+    void controlIsRestoredAfterAFounderWasReplaced(boolean updatesSeeds) {
         OperatedCluster.runSeeds(4, operator -> {
             List<Integer> controlIds = List.of(1, 2, 5);
             List<Update> fleet = replaceThirdFounder(operator);
             if (updatesSeeds) {
                 operator.setSeeds(controlIds);
             }
-            operator.eraseDataDirectories(controlIds);
-            operator.eraseNodes(losesMachines ? controlIds : List.of());
-
+            operator.eraseNodes(controlIds);
             operator.startNodes(controlIds);
+            operator.recoverControl(controlIds, Set.of());
             operator.waitUntilReady(controlIds);
             operator.killNodes(controlIds);
             operator.startNodes(controlIds);
@@ -155,30 +141,71 @@ final class FoundingTest {
             assertThat(operator.getStatus(4).getProblemsList())
                     .anyMatch(problem -> problem.contains("--force-recovery-without=5"));
 
-            operator.killNodes(List.of(1, 2));
-            List.of(1, 2).forEach(id -> operator.cluster.forceRecovery(id, Set.of(5)));
-            operator.startNodes(FOUNDER_IDS);
+            operator.recoverControl(List.of(1, 2), Set.of(5));
             operator.waitUntilReady(FOUNDER_IDS);
         });
     }
 
-    @Test
-    void directoryOfAClusterOfOneWaitsForLaterMembers() {
+    /** So no image of it can serve beside later members. With lower ids, the new nodes would be the founders. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "4, false", "4, true"})
+    void clusterOfOneNodeDoesNotGrow(int soleId, boolean startsNewNodesFirst) {
         OperatedCluster.runSeeds(1, operator -> {
-            operator.restoreDataDirectory(1, growClusterOfOne(operator));
-            assertThat(acknowledgesAlone(operator)).isFalse();
+            List<Integer> allIds = List.of(1, 2, 3, 4);
+            List<Integer> newIds = allIds.stream().filter(id -> id != soleId).toList();
+            operator.setSeeds(List.of(soleId));
+            operator.startNodes(allIds);
+            operator.eraseNodes(newIds);
+            List<Update> fleet = operator.storeFleet(soleId);
+            operator.killNodes(List.of(soleId));
+
+            operator.setSeeds(allIds);
+            operator.startNodes(startsNewNodesFirst ? newIds : List.of(soleId));
+            operator.runFor(3);
+            operator.startNodes(allIds);
+            operator.runFor(20);
+
+            assertThat(operator.runInit(newIds.getFirst())).contains("Node " + soleId + " already belongs");
+            for (int nodeId : newIds) {
+                ClusterNode node = operator.cluster.getNode(nodeId);
+                assertThat(node.views.getClusterId()).isEmpty();
+                assertThat(node.agent.findWaitingReason()).get().asString().contains("does not grow");
+            }
+            operator.waitUntilReady(List.of(soleId));
+            assertThat(operator.getStatus(soleId).getNodesList()).hasSize(1);
+            assertThat(operator.exportFleet(soleId)).hasSameElementsAs(fleet);
         });
     }
 
+    /** Node 1 is its own only seed and has every replica. The cluster must not shrink to it when its gateway is drained. */
     @Test
-    @ExpectedToFail(
-            value = "the image of a whole machine cannot show that its cluster of one has grown since",
-            withExceptions = AssertionError.class)
-    void machineImageOfAClusterOfOneWaitsForLaterMembers() {
-        OperatedCluster.runSeeds(1, operator -> {
-            SimulatedDisk.Image image = growClusterOfOne(operator);
+    void machineImageOfTheOnlyHostWaitsForLaterMembers() {
+        OperatedCluster.runSeeds(2, operator -> {
+            operator.setSeeds(List.of(1));
+            operator.cluster.editSettings(settings -> settings.setInitialNodeCount(2));
+            operator.setRoles(List.of(2), Roles.GATEWAY);
+            operator.startNodes(List.of(1, 2));
+            operator.storeFleet(1);
+            operator.drainNode(2, 1);
+            operator.killNodes(List.of(2));
+            operator.runFor(10);
+            operator.killNodes(List.of(1));
+            SimulatedDisk.Image image = operator.getMachine(1).getStoredFiles();
+
+            List<Integer> allIds = List.of(1, 2, 3, 4);
+            operator.startNodes(allIds);
+            operator.waitUntil("three replicas", () -> operator.cluster.findPendingWork() == null);
+            List<Update> fleet = operator.storeFleet(1);
+            operator.killNodes(allIds);
+
             operator.getMachine(1).restoreDisk(image);
-            assertThat(acknowledgesAlone(operator)).isFalse();
+            operator.startNodes(List.of(1));
+            operator.runFor(10);
+            assertThat(operator.tryStoreFleet(1))
+                    .as("the image acknowledges updates alone")
+                    .isFalse();
+            operator.startNodes(allIds);
+            assertThat(operator.exportFleet(3)).hasSameElementsAs(fleet);
         });
     }
 
@@ -191,44 +218,15 @@ final class FoundingTest {
                     settings.clearSeeds().putSeeds(1, ClusterSettings.formatPeerAddress(1));
                 }
             });
+            operator.cluster.omitFirstInit();
             operator.startNodes(List.of(1, 2, 3, 4, 5));
             operator.eraseNodes(List.of(4));
+            // The file that init reads omits the missing seed. The nodes have read theirs.
+            operator.runFor(1);
+            operator.setSeeds(FOUNDER_IDS);
+            assertThat(operator.runInit(1)).isEmpty();
 
             operator.waitUntilReady(List.of(1, 2, 3, 5));
-        });
-    }
-
-    /** The new nodes are founders, start first, and restore the view of the first node. */
-    @ParameterizedTest
-    @ValueSource(ints = {4, 3})
-    void machineImageExitsAfterAGrowthByLowerIds(int initialNodeCount) {
-        OperatedCluster.runSeeds(1, operator -> {
-            List<Integer> allIds = List.of(1, 2, 3, 4);
-            operator.setSeeds(List.of(4));
-            operator.startNodes(allIds);
-            operator.eraseNodes(FOUNDER_IDS);
-            operator.storeFleet(4);
-            operator.killNodes(List.of(4));
-            SimulatedDisk.Image image = operator.getMachine(4).getStoredFiles();
-            operator.setSeeds(allIds);
-            operator.cluster.editSettings(settings -> settings.setInitialNodeCount(initialNodeCount));
-            if (initialNodeCount == FOUNDER_IDS.size()) {
-                // They create a control group at once, but no cluster without a coordinator.
-                operator.setRoles(FOUNDER_IDS, Roles.CONTROL, Roles.PARTITION, Roles.GATEWAY);
-            }
-            operator.startNodes(FOUNDER_IDS);
-            operator.runFor(3);
-            operator.startNodes(List.of(4));
-            operator.waitUntil("three replicas", () -> operator.cluster.findPendingWork() == null);
-
-            operator.killNodes(List.of(4));
-            operator.getMachine(4).restoreDisk(image);
-            operator.setSeeds(List.of(4));
-            CompletableFuture<String> exit = operator.cluster.expectExit(4);
-            operator.startNodes(List.of(4));
-            operator.runFor(5);
-
-            assertThat(exit.getNow("")).contains("its cluster has grown");
         });
     }
 
@@ -240,26 +238,5 @@ final class FoundingTest {
         operator.drainNode(3, 4);
         operator.killNodes(List.of(3));
         return fleet;
-    }
-
-    /** Returns the disk of node 1 from before the growth, and leaves all nodes stopped. */
-    private static SimulatedDisk.Image growClusterOfOne(OperatedCluster operator) {
-        operator.setSeeds(List.of(1));
-        operator.startNodes(List.of(1));
-        operator.storeFleet(1);
-        operator.killNodes(List.of(1));
-        SimulatedDisk.Image image = operator.getMachine(1).getStoredFiles();
-        operator.setSeeds(FOUNDER_IDS);
-        operator.startNodes(FOUNDER_IDS);
-        operator.waitUntil("three replicas", () -> operator.cluster.findPendingWork() == null);
-        operator.killNodes(FOUNDER_IDS);
-        return image;
-    }
-
-    private static boolean acknowledgesAlone(OperatedCluster operator) {
-        operator.setSeeds(List.of(1));
-        operator.startNodes(List.of(1));
-        operator.runFor(10);
-        return operator.tryStoreFleet(1);
     }
 }

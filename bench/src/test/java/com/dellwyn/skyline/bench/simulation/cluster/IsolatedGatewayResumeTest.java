@@ -66,7 +66,7 @@ final class IsolatedGatewayResumeTest {
             value = "a fallback's zone that is still live has the cut of returning queries, but no longer the queries",
             withExceptions = AssertionError.class)
     void clientsResumeInAZoneThatTheyHaveLeftWithoutATtl() {
-        for (long seed = 28; seed <= 40; seed++) {
+        for (long seed = 28; seed <= 120; seed++) {
             runScenarioWithoutTtl(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
         }
     }

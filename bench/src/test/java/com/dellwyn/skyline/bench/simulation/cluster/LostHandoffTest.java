@@ -96,7 +96,7 @@ final class LostHandoffTest {
             }
         });
         var _ = moveFleet(operator, EAST_LON);
-        operator.waitUntil("the step " + step, sent::isDone);
+        operator.waitExactlyFor("the step " + step, sent);
         operator.runFor(step == Step.NONE ? 1 : 0);
     }
 

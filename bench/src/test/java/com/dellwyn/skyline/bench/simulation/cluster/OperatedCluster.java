@@ -13,7 +13,6 @@ import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
-import com.dellwyn.skyline.server.simulation.SimulatedDisk;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import com.google.common.collect.Maps;
@@ -23,9 +22,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -112,22 +110,22 @@ final class OperatedCluster {
         }
     }
 
+    /** Runs {@code skyline init} with the configuration of {@code machineId}. Returns its error, which is empty after a success. */
+    String runInit(int machineId) {
+        CompletableFuture<String> result = cluster.startInit(machineId).result();
+        waitUntil("the end of init", result::isDone);
+        return result.join();
+    }
+
+    /** Lets the running {@code controlIds} create a new control group without {@code lostIds}. */
+    void recoverControl(List<Integer> controlIds, Set<Integer> lostIds) {
+        killNodes(controlIds);
+        controlIds.forEach(id -> cluster.forceRecovery(id, lostIds));
+        startNodes(controlIds);
+    }
+
     void killNodes(List<Integer> machineIds) {
         machineIds.forEach(id -> getMachine(id).stop(false));
-    }
-
-    /** Kills the nodes and empties their data directories. The files beside their configurations remain. */
-    void eraseDataDirectories(List<Integer> machineIds) {
-        killNodes(machineIds);
-        machineIds.forEach(id -> restoreDataDirectory(id, SimulatedDisk.Image.EMPTY));
-    }
-
-    /** Replaces the data directory of a stopped node with that of {@code image}. */
-    void restoreDataDirectory(int machineId, SimulatedDisk.Image image) {
-        SimulatedMachine machine = getMachine(machineId);
-        Map<String, byte[]> files = new TreeMap<>(image.files());
-        files.putAll(Maps.filterKeys(machine.getStoredFiles().files(), name -> name.endsWith(".peers")));
-        machine.restoreDisk(new SimulatedDisk.Image(files));
     }
 
     /** Kills the nodes and empties their whole disks. */
@@ -138,6 +136,15 @@ final class OperatedCluster {
 
     void waitUntil(String description, BooleanSupplier condition) {
         assertThat(simulation.runUntil(condition, TIMEOUT)).as(description).isTrue();
+    }
+
+    /** Stops within one network hop of {@code event}. {@link #waitUntil} can pass a whole protocol step. */
+    void waitExactlyFor(String description, CompletableFuture<?> event) {
+        long deadlineNs = simulation.getTimeNs() + TIMEOUT.toNanos();
+        while (!event.isDone() && simulation.getTimeNs() < deadlineNs) {
+            simulation.runFor(cluster.settings.maxLatency().dividedBy(10));
+        }
+        assertThat(event).as(description).isDone();
     }
 
     void waitUntilReady(List<Integer> machineIds) {

@@ -22,7 +22,7 @@ final class ReturningNodeTest {
             List<Update> fleet = operator.storeFleet(3);
             operator.runFor(2);
             operator.killNodes(NODE_IDS);
-            operator.eraseDataDirectories(EMPTY_IDS);
+            operator.eraseNodes(EMPTY_IDS);
 
             EMPTY_IDS.forEach(id -> operator.cluster.forceRecovery(id, Set.of(3)));
             operator.startNodes(NODE_IDS);
@@ -51,7 +51,7 @@ final class ReturningNodeTest {
             }
             operator.runFor(2);
             operator.killNodes(NODE_IDS);
-            operator.eraseDataDirectories(EMPTY_IDS);
+            operator.eraseNodes(EMPTY_IDS);
             EMPTY_IDS.forEach(id -> operator.cluster.forceRecovery(id, Set.of(3)));
             operator.startNodes(EMPTY_IDS);
             List<Update> fleet = operator.storeFleet(4);
@@ -62,7 +62,7 @@ final class ReturningNodeTest {
                         "the problem in the status",
                         () -> operator.getStatus(4).getProblemsList().stream()
                                 .anyMatch(problem -> problem.contains("a forced recovery has discarded")));
-                operator.eraseDataDirectories(List.of(3));
+                operator.eraseNodes(List.of(3));
                 operator.startNodes(List.of(3));
             }
             operator.waitUntilReady(NODE_IDS);

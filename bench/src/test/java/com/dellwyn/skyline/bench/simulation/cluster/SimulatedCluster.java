@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
 import com.dellwyn.skyline.server.simulation.Simulation;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,16 +32,19 @@ final class SimulatedCluster {
     final SimulatedNetwork network;
     final List<SimulatedMachine> machines = new ArrayList<>();
 
+    private final OperatorHost operatorHost;
     private final Simulation simulation;
     private final Map<Integer, ClusterNode> nodes = new TreeMap<>();
     private final Map<Integer, Set<Integer>> lostIdsByNode = new TreeMap<>();
     private final Map<Integer, CompletableFuture<String>> expectedExits = new TreeMap<>();
     private Consumer<NodeSettings.Builder> settingsEditor = _ -> {};
+    private boolean isInitDue = true;
 
     SimulatedCluster(Simulation simulation, ClusterSettings settings) {
         this.simulation = simulation;
         this.settings = settings;
         network = new SimulatedNetwork(simulation);
+        operatorHost = new OperatorHost(simulation, network);
         network.setMaxLatency(settings.maxLatency());
         simulation.log("%s", settings);
     }
@@ -56,6 +60,21 @@ final class SimulatedCluster {
     void addNode() {
         machines.add(new SimulatedMachine(simulation, network, machines.size() + 1, this::runNode));
         machines.getLast().start();
+        if (isInitDue) {
+            isInitDue = false;
+            var unused = startInit(1);
+        }
+    }
+
+    /** Omits the {@code skyline init} that otherwise starts, once, with the first node. */
+    void omitFirstInit() {
+        isInitDue = false;
+    }
+
+    /** Starts {@code skyline init} with the configuration of {@code machineId}. */
+    OperatorHost.Command startInit(int machineId) {
+        return operatorHost.startInit(settings.createConfig(machineId, Path.of("unused"), settingsEditor)
+                .toControlOptions());
     }
 
     /** Applies {@code editor} to the settings of each process that starts from now on, after the earlier editors. */
@@ -79,10 +98,14 @@ final class SimulatedCluster {
 
     /** Runs {@code task} on a thread of node {@code nodeId}, unless its gateway has not started or is stopping. */
     void runOnGateway(int nodeId, Consumer<Fleet> task) {
-        if (testNode(machines.get(nodeId - 1), ClusterNode::hasGateway)) {
+        if (hasGateway(nodeId)) {
             ClusterNode node = getNode(nodeId);
             node.process.startVirtualThread(() -> task.accept(node.getFleet()));
         }
+    }
+
+    boolean hasGateway(int nodeId) {
+        return testNode(machines.get(nodeId - 1), ClusterNode::hasGateway);
     }
 
     boolean hasRejoined(int nodeId) {

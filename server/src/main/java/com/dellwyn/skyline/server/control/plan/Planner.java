@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 public final class Planner {
     public static final int FORMAT_VERSION = 1;
 
+    private static final int MIN_SHRUNKEN_MEMBER_COUNT = 2;
     private static final int MAX_SUPERSEDED_PROCESS_COUNT = 16;
     private static final int MAX_DRAINED_PROCESS_COUNT = 1000;
 
@@ -64,6 +65,8 @@ public final class Planner {
                 .setFormatVersion(FORMAT_VERSION)
                 .setClusterId(clusterId)
                 .setVersion(1)
+                .setInitializing(true)
+                .setSingleNode(members.size() == 1)
                 .addAllMembers(members)
                 .setDivided(members.size() > RolePlanner.MAX_UNDIVIDED_NODE_COUNT)
                 .setControlGroup(ReplicaPlanner.createPlacement(ReplicaHost.CONTROL_GROUP_ID, founderIds))
@@ -116,6 +119,7 @@ public final class Planner {
             if (trucks.isPresent()) {
                 next = planRegions(next, trucks.get());
             }
+            next = endInitializationIfDue(next);
             transfers = new LeaderBalancer(observation, history, pacer).planTransfers(next);
         }
         return new Decision(
@@ -125,16 +129,28 @@ public final class Planner {
                 transfers);
     }
 
+    /** From then on, no partition is founded again, so the nodes may accept updates. */
+    private static ClusterState endInitializationIfDue(ClusterState state) {
+        return state.getInitializing()
+                        && state.getPartitionsList().stream().allMatch(group -> group.getGeneration() > 0)
+                ? state.toBuilder().clearInitializing().build()
+                : state;
+    }
+
     /** Adds the nodes that report, marks silent ones as down, and removes those that left and hold nothing. */
     private List<Member> planMembers(ClusterState state, Observation observation) {
         Map<Integer, Member> members = new TreeMap<>();
         Set<Integer> busyIds = findBusyNodeIds(state);
+        int remainingCount = state.getMembersCount();
         for (Member member : state.getMembersList()) {
             int nodeId = member.getNodeId();
             boolean isDown = member.getDown() || observation.hasTimedOut(nodeId);
             boolean hasLeft = observation.hasTimedOut(nodeId) && (member.getDraining() || isGone(nodeId, observation));
-            if (!hasLeft || busyIds.contains(nodeId)) {
+            // A cluster of one node could not grow again.
+            if (!hasLeft || busyIds.contains(nodeId) || remainingCount <= MIN_SHRUNKEN_MEMBER_COUNT) {
                 members.put(nodeId, member.toBuilder().setDown(isDown).build());
+            } else {
+                remainingCount--;
             }
         }
         for (NodeReport report : observation.getLiveReports()) {

@@ -1,0 +1,63 @@
+package com.dellwyn.skyline.cli;
+
+import com.dellwyn.skyline.server.control.ClusterInitializer;
+import com.dellwyn.skyline.server.launch.OperatorSession;
+import com.dellwyn.skyline.server.node.NodeConfig;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "init",
+        description = "Create a cluster, once, from running empty nodes.",
+        footer = "%nEvery seed must run, and none may belong to a cluster. An interrupted run can be repeated.")
+final class InitCommand implements Runnable {
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
+    @Option(
+            names = "--config",
+            required = true,
+            paramLabel = "FILE",
+            description = "The JSON configuration of a node, for its seeds, cluster_name and security_dir.")
+    Path configFile = Path.of("");
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            converter = Seconds.class,
+            description = "How long to wait for the nodes. Default: 60.")
+    Duration timeout = Duration.ofSeconds(60);
+
+    @Option(
+            names = "--confirm-single-node",
+            description =
+                    "Create nothing, and confirm instead that this node's cluster, which a release before 0.7.0 ran with one node, has never grown.")
+    boolean confirmsSingleNode;
+
+    @Override
+    public void run() {
+        NodeConfig config = NodeConfig.load(configFile);
+        PrintWriter out = spec.commandLine().getOut();
+        AttemptRunner runner = new AttemptRunner(timeout, spec.commandLine().getErr());
+        try (OperatorSession session = new OperatorSession(config)) {
+            if (confirmsSingleNode) {
+                ClusterInitializer initializer = session.createInitializer(List.of(config.getNodeId()));
+                runner.repeatAttempt(() -> initializer.advanceConfirmation(config.getNodeId()));
+                out.printf("Node %d serves as a cluster of one node.%n", config.getNodeId());
+            } else {
+                ClusterInitializer initializer = session.createInitializer(List.of());
+                runner.repeatAttempt(initializer::advanceCreation);
+                int nodeCount = initializer.getMemberCount();
+                out.printf(
+                        "Created cluster id %s with %s.%n",
+                        initializer.getClusterId(), nodeCount == 1 ? "one node. It cannot grow" : nodeCount + " nodes");
+            }
+        }
+    }
+}
