@@ -75,7 +75,11 @@ public final class PartitionRole implements AutoCloseable {
                 remotes,
                 feeds,
                 views,
-                new PeerClocks(nodeId, peers::readWallTime, runtime),
+                new PeerClocks(
+                        nodeId,
+                        peers::readWallTime,
+                        runtime::getMonotonicMs,
+                        () -> runtime.getWallTime().toEpochMilli()),
                 lifetimes,
                 OwnershipRepair.createPermits(runtime.getMaxHeapBytes()),
                 registry,

@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.server.partition.clock;
 
 import com.dellwyn.skyline.server.partition.state.ClockRules;
-import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * The latest sample of each peer's wall clock, which all partitions of a node share. Thread-safe.
@@ -47,14 +47,16 @@ public final class PeerClocks {
 
     private final int localNodeId;
     private final Reader reader;
-    private final NodeRuntime runtime;
+    private final LongSupplier monotonicClockMs;
+    private final LongSupplier wallClockMs;
     private final Map<Integer, Sample> samplesByNode = new HashMap<>();
     private final Map<Integer, LocalTime> requestTimesByNode = new HashMap<>();
 
-    public PeerClocks(int localNodeId, Reader reader, NodeRuntime runtime) {
+    public PeerClocks(int localNodeId, Reader reader, LongSupplier monotonicClockMs, LongSupplier wallClockMs) {
         this.localNodeId = localNodeId;
         this.reader = reader;
-        this.runtime = runtime;
+        this.monotonicClockMs = monotonicClockMs;
+        this.wallClockMs = wallClockMs;
     }
 
     int getLocalNodeId() {
@@ -62,7 +64,7 @@ public final class PeerClocks {
     }
 
     LocalTime readLocalTime() {
-        return new LocalTime(runtime.getMonotonicMs(), runtime.getWallTime().toEpochMilli());
+        return new LocalTime(monotonicClockMs.getAsLong(), wallClockMs.getAsLong());
     }
 
     /** Returns the clock of each of {@code nodeIds} that is the local one or has a current sample. */
