@@ -38,7 +38,7 @@ final class NamedProfiles {
     static final Surge NO_SURGE = new Surge(0, 20, SURGE_CLOUDS, 0, 0);
     private static final Surge MOVING_SURGE = new Surge(15_000, 20, SURGE_CLOUDS, 0.25, 0.15);
     private static final Dominants RESURFACING_DOMINANTS = new Dominants(5, 0.1f, false, 0);
-    private static final Depots CARRIER_DEPOTS = new Depots(0.15, 24, 4, 0, 10, 6, 10);
+    private static final Depots CARRIER_DEPOTS = new Depots(0.15, 12, 250, 0, 5, 6, 10);
     private static final Range ZIPF_EXPONENT = new Range(0.9, 1.1);
 
     /** Several pairs are antipodes: Iberia and New Zealand, China and Argentina, Indonesia and Colombia. */
@@ -82,14 +82,16 @@ final class NamedProfiles {
         WorkloadKind kind = workload.kind();
         return new Profile(
                 switch (kind) {
-                    case HIGHWAY -> new Terrain(200, ZIPF_EXPONENT, 1, 1, 0, List.of(), 1);
+                    case HIGHWAY -> new Terrain(32, ZIPF_EXPONENT, 1, 1, 0, List.of(), 1);
                     case WORLD -> new Terrain(400, new Range(0.6, 0.8), 1, 0.8, 0, COUNTRIES, 1);
                     default -> new Terrain(200, ZIPF_EXPONENT, 1, 0.7, 0, List.of(), 1);
                 },
-                kind == WorkloadKind.HIGHWAY ? new Roads(0.9, 0.2, 60_000, new Range(100, 1_000), 0.25) : NO_ROADS,
+                kind == WorkloadKind.HIGHWAY ? new Roads(1, 0.2, 60_000, new Range(200, 2_000), 0.25) : NO_ROADS,
                 NARROW_CLOUDS,
                 new Criteria(
-                        kind == WorkloadKind.INDEPENDENT ? Correlation.NONE : Correlation.NEGATIVE,
+                        kind == WorkloadKind.INDEPENDENT || kind == WorkloadKind.HIGHWAY
+                                ? Correlation.NONE
+                                : Correlation.NEGATIVE,
                         0.08,
                         0,
                         1_000,

@@ -79,10 +79,10 @@ final class RandomProfiles {
     }
 
     private Roads drawRoads() {
-        double trailMeters = drawBoolean(0.8) ? drawLogUniform(50, 1_000) : 0;
+        double trailMeters = drawBoolean(0.8) ? drawLogUniform(50, 1_500) : 0;
         return drawBoolean(0.4)
                 ? new Roads(
-                        drawUniform(0.3, 1),
+                        drawBoolean(0.5) ? 1 : drawUniform(0.3, 1),
                         drawUniform(0, 0.5),
                         drawLogUniform(10_000, 200_000),
                         new Range(trailMeters / 2, 2 * trailMeters),

@@ -6,7 +6,7 @@ import com.dellwyn.skyline.bench.workload.CriteriaColumns.Criterion;
 /** Periodic rounds, each of which gives equally many trucks a new price at even intervals. */
 final class RepricingRounds implements UpdateSource {
     private static final double FLEET_ROUND_SECONDS = 10;
-    private static final double CARRIER_ROUND_SECONDS = 0.5;
+    private static final double CARRIER_ROUND_SECONDS = 0.25;
     /** 25 cents per mile. */
     private static final float CARRIER_DISCOUNT = 0.1f;
 

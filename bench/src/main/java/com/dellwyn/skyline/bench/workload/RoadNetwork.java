@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  */
 final class RoadNetwork {
     private static final double SEGMENT_METERS = 5_000;
-    private static final double BEND_SIGMA_METERS = 1_000;
+    private static final double BEND_SIGMA_METERS = 300;
     private static final int BELTWAY_SEGMENT_COUNT = 24;
     private static final int METROS_PER_BELTWAY = 4;
     private static final Range METERS_PER_SECOND = new Range(22, 31);

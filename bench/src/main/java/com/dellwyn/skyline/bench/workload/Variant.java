@@ -40,7 +40,7 @@ public enum Variant {
     SURGE,
     /** A quarter of the trucks report through a provider that is silent for 15 s of each minute, and then replays. */
     REPLAY,
-    /** Six carriers park 15% of the fleet in 24 yards with pickups at their gates. Every 10 s one reprices its trucks. */
+    /** Six carriers park 15% of the fleet in 12 yards with pickups at their gates. Every 10 s one reprices its trucks. */
     CARRIER_REPRICING,
     /** The geography shrinks with the scale, so that trucks and pickups are locally as dense as at scale 1.0. */
     FULL_DENSITY;

@@ -20,7 +20,7 @@ public enum WorkloadKind {
     METRO,
     /** Like {@link #METRO}, with a third of the fleet parked on shared fixes, and some clouds with a distant fix. */
     DEPOT,
-    /** Anti-correlated trucks on roads and at truck stops, with clouds that are lines, and pickups that follow them. */
+    /** Independent criteria, trucks on roads and at truck stops, clouds that are lines, and pickups that follow them. */
     HIGHWAY,
     /** Anti-correlated trucks in countries on six continents whose prices differ, and many pickups at a port's gates. */
     WORLD,

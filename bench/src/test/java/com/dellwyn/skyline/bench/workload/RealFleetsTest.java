@@ -31,14 +31,13 @@ final class RealFleetsTest {
     @Test
     void highwayTrucksCoverLessAreaAndHaveLinesAsClouds() {
         Workload workload = new Workload(WorkloadKind.HIGHWAY, 0.01, 2).withVariants(Variant.FULL_DENSITY);
-        List<Update> roadTrucks = createFleet(new FleetGenerator(workload)).subList(0, 18_000);
-        List<Update> scatteredTrucks = createFleet(new FleetGenerator(SMALL.withVariants(Variant.FULL_DENSITY)))
-                .subList(0, 18_000);
+        List<Update> roadTrucks = createFleet(new FleetGenerator(workload));
+        List<Update> scatteredTrucks = createFleet(new FleetGenerator(SMALL.withVariants(Variant.FULL_DENSITY)));
 
         assertThat(countByCell(roadTrucks).size())
                 .isLessThan(countByCell(scatteredTrucks).size() / 4);
         assertThat(computeShare(roadTrucks, truck -> measureWidthMeters(truck) > 310 && isLine(truck)))
-                .isCloseTo(0.8 * 690 / 900, within(0.05));
+                .isCloseTo(0.8 * 1_690 / 1_800, within(0.05));
     }
 
     @Test
@@ -187,7 +186,7 @@ final class RealFleetsTest {
         assertThat(countByPickup(new Workload(SMALL.kind(), 1, 1).withVariants(Variant.CARRIER_REPRICING))
                         .values())
                 .filteredOn(count -> count > 1)
-                .hasSize(24);
+                .hasSize(12);
     }
 
     @Test
