@@ -66,7 +66,8 @@ final class UpdateLoad {
             lastScheduledNanos = scheduledNanos;
             Measurement window = timeline.selectWindow(scheduledNanos);
             EndToEndTracker.PendingUpdate pending = window.onUpdateScheduled(scheduledNanos);
-            Delivery delivery = generator.createNextDelivery(startEpochMs);
+            Delivery delivery = generator.createNextDelivery(
+                    workloadMs -> startEpochMs + Math.round(1e3 * rates.toLoadSeconds(workloadMs / 1e3)));
             // The oracle does not get an obsolete update, so a server that applies one gives wrong answers.
             submitUpdate(delivery.update(), delivery.isObsolete() ? null : history, result -> {
                 timeline.recordLatency(Latency.ACK, scheduledNanos);

@@ -17,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +109,7 @@ final class PartitionedFleet {
                 .mapToObj(_ -> new Entry(new IntArrayList(), new ArrayList<>()))
                 .toList();
         while (generator.getNextUpdateSeconds() < timeMs / 1e3) {
-            Delivery delivery = generator.createNextDelivery(0);
+            Delivery delivery = generator.createNextDelivery(LongUnaryOperator.identity());
             // A partition passes no update that changes nothing to its engine.
             if (delivery.isObsolete()) {
                 continue;

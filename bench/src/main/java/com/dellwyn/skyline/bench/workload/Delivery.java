@@ -7,8 +7,4 @@ import com.dellwyn.skyline.api.Update;
  *
  * @param isObsolete whether the update is late or repeated, so that by its {@code observed_at_ms} it changes nothing
  */
-public record Delivery(Update update, boolean isObsolete) {
-    Delivery(Update update) {
-        this(update, false);
-    }
-}
+public record Delivery(Update update, boolean isObsolete) {}

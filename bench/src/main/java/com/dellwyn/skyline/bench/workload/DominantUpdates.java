@@ -41,12 +41,12 @@ final class DominantUpdates implements UpdateSource {
     }
 
     @Override
-    public Delivery createNextDelivery() {
+    public Update createNextUpdate() {
         Update update = createUpdate(dueIndexes.remove());
         if (dueIndexes.isEmpty()) {
             scheduleEvent();
         }
-        return new Delivery(update);
+        return update;
     }
 
     /** With churn, a truck either vanishes or takes the highest price, and its next update undoes that. */

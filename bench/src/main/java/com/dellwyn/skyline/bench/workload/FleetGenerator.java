@@ -1,9 +1,12 @@
 package com.dellwyn.skyline.bench.workload;
 
 import com.dellwyn.skyline.api.Update;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Generates the initial fleet and an endless stream of updates on a virtual clock that starts at 0. Each update is
@@ -13,6 +16,9 @@ public final class FleetGenerator {
     private final FleetLayout layout;
     private final Fleet fleet;
     private final UpdateSource source;
+
+    /** By truck id, the highest {@code observed_at_ms} that has been delivered. */
+    private final Object2LongMap<String> newestTimesMs = new Object2LongOpenHashMap<>();
 
     public FleetGenerator(Workload workload) {
         Profile profile = workload.createProfile();
@@ -50,23 +56,22 @@ public final class FleetGenerator {
     /**
      * Returns the next update. Only the reports of a telematics provider have an {@code observed_at_ms}.
      *
-     * @param startEpochMs the Unix time of virtual time 0, which must be later than the load of the initial fleet
+     * @param toEpochMs converts a virtual time in ms to Unix time, which must be later than the load of the fleet
      */
-    public Delivery createNextDelivery(long startEpochMs) {
-        Delivery delivery = source.createNextDelivery();
-        Update update = delivery.update();
-        return update.hasObservedAtMs()
-                ? new Delivery(
-                        update.toBuilder()
-                                .setObservedAtMs(startEpochMs + update.getObservedAtMs())
-                                .build(),
-                        delivery.isObsolete())
-                : delivery;
+    public Delivery createNextDelivery(LongUnaryOperator toEpochMs) {
+        Update update = source.createNextUpdate();
+        if (!update.hasObservedAtMs()) {
+            return new Delivery(update, false);
+        }
+        long timeMs = toEpochMs.applyAsLong(update.getObservedAtMs());
+        long newestTimeMs = newestTimesMs.getOrDefault(update.getTruckId(), Long.MIN_VALUE);
+        newestTimesMs.put(update.getTruckId(), Math.max(newestTimeMs, timeMs));
+        return new Delivery(update.toBuilder().setObservedAtMs(timeMs).build(), timeMs <= newestTimeMs);
     }
 
     /** Like {@link #createNextDelivery}, but without {@code observed_at_ms}, so that an obsolete report applies too. */
     public Update createNextUpdate() {
-        Update update = source.createNextDelivery().update();
+        Update update = source.createNextUpdate();
         return update.hasObservedAtMs() ? update.toBuilder().clearObservedAtMs().build() : update;
     }
 
@@ -78,8 +83,8 @@ public final class FleetGenerator {
         }
 
         @Override
-        public Delivery createNextDelivery() {
-            return findNextSource().createNextDelivery();
+        public Update createNextUpdate() {
+            return findNextSource().createNextUpdate();
         }
 
         private UpdateSource findNextSource() {

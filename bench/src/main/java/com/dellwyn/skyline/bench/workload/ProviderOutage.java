@@ -1,8 +1,6 @@
 package com.dellwyn.skyline.bench.workload;
 
 import com.dellwyn.skyline.api.Update;
-import it.unimi.dsi.fastutil.objects.Object2LongMap;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -20,9 +18,6 @@ final class ProviderOutage implements UpdateSource {
     private final UpdateSource source;
     private final Queue<Update> backlog = new ArrayDeque<>();
 
-    /** By truck id, the highest {@code observed_at_ms} that has been delivered. */
-    private final Object2LongMap<String> newestTimesMs = new Object2LongOpenHashMap<>();
-
     /** The next update of {@link #source} that is not withheld. */
     private @Nullable Update nextUpdate;
 
@@ -32,7 +27,6 @@ final class ProviderOutage implements UpdateSource {
 
     ProviderOutage(UpdateSource source) {
         this.source = source;
-        newestTimesMs.defaultReturnValue(-1);
     }
 
     @Override
@@ -44,7 +38,7 @@ final class ProviderOutage implements UpdateSource {
     }
 
     @Override
-    public Delivery createNextDelivery() {
+    public Update createNextUpdate() {
         Update update;
         if (getNextSeconds() == nextReplaySeconds) {
             update = backlog.remove();
@@ -54,17 +48,12 @@ final class ProviderOutage implements UpdateSource {
             update = Objects.requireNonNull(nextUpdate);
             nextUpdate = null;
         }
-        if (!update.hasObservedAtMs()) {
-            return new Delivery(update);
-        }
-        long newestTimeMs = newestTimesMs.getLong(update.getTruckId());
-        newestTimesMs.put(update.getTruckId(), Math.max(newestTimeMs, update.getObservedAtMs()));
-        return new Delivery(update, update.getObservedAtMs() <= newestTimeMs);
+        return update;
     }
 
     private void readSource() {
         nextUpdateSeconds = source.getNextSeconds();
-        nextUpdate = source.createNextDelivery().update();
+        nextUpdate = source.createNextUpdate();
         double periodSeconds = nextUpdateSeconds % STRESS_PERIOD_SECONDS;
         if (periodSeconds < STRESS_START_SECONDS && nextUpdate.hasObservedAtMs()) {
             backlog.add(nextUpdate);

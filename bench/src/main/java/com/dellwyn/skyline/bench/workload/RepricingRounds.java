@@ -65,9 +65,9 @@ final class RepricingRounds implements UpdateSource {
     }
 
     @Override
-    public Delivery createNextDelivery() {
+    public Update createNextUpdate() {
         Update update = repricer.repriceTruck(updateCount / roundSize, (int) (updateCount % roundSize));
         updateCount++;
-        return new Delivery(update);
+        return update;
     }
 }

@@ -66,17 +66,17 @@ final class SteadyUpdates implements UpdateSource {
     }
 
     @Override
-    public Delivery createNextDelivery() {
+    public Update createNextUpdate() {
         double seconds = nextSeconds;
         nextSeconds += random.nextExponential() / (workload.getUpdatesPerSecond() * getBurstFactor(seconds));
         if (surge.updateShare() > 0 && random.nextDouble() < surge.updateShare()) {
             int[] trucks = surgeTrucks.get(surge.getMetroRank(seconds));
             if (trucks.length > 0) {
                 int truck = replaceIfRemoved(trucks[random.nextInt(trucks.length)]);
-                return new Delivery(createReport(truck, seconds).build());
+                return createReport(truck, seconds).build();
             }
         }
-        return new Delivery(updates.isPeriodic() ? createPeriodicUpdate(seconds) : createRandomUpdate(seconds));
+        return updates.isPeriodic() ? createPeriodicUpdate(seconds) : createRandomUpdate(seconds);
     }
 
     /** Returns {@code truck}, or a random present truck if it is removed. */

@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.bench.workload;
 
-/** An endless stream of updates on the virtual clock. */
+import com.dellwyn.skyline.api.Update;
+
+/** An endless stream of updates on the virtual clock, which also gives any {@code observed_at_ms}. */
 interface UpdateSource {
     /** The period of bursts, repricings of all trucks and a provider's outage. */
     double STRESS_PERIOD_SECONDS = 60;
@@ -11,5 +13,5 @@ interface UpdateSource {
     /** Returns the time at which the next update is due. It never decreases, and is infinite if there is none. */
     double getNextSeconds();
 
-    Delivery createNextDelivery();
+    Update createNextUpdate();
 }

@@ -140,7 +140,7 @@ final class RealFleetsTest {
             double seconds = generator.getNextUpdateSeconds();
             assertThat(seconds).isGreaterThanOrEqualTo(previousSeconds);
             previousSeconds = seconds;
-            Delivery delivery = generator.createNextDelivery(startEpochMs);
+            Delivery delivery = generator.createNextDelivery(workloadMs -> startEpochMs + workloadMs);
             Update update = delivery.update();
             if (update.hasObservedAtMs()) {
                 reportCounts[(int) seconds]++;
