@@ -125,7 +125,7 @@ public final class Sequences {
         }
     }
 
-    private static long getBase(long sequence) {
+    public static long getBase(long sequence) {
         return (Math.min(sequence, BASE_SPACING * BASE_COUNT) + MARGIN) / BASE_SPACING * BASE_SPACING;
     }
 }

@@ -232,9 +232,12 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
                         .build();
             }
             if (sequence > request.getAfter()) {
-                return request.getProbe()
+                FeedPage page = request.getProbe()
                         ? FeedPage.newBuilder().setThrough(sequence).build()
-                        : hosted.getFeed().readPage(request.getAfter(), sequence);
+                        : hosted.getFeed().readPage(hosted.getRestarts().toSequence(request.getAfter()), sequence);
+                return page.toBuilder()
+                        .setThrough(hosted.getRestarts().toCursor(page.getThrough()))
+                        .build();
             }
             return FeedPage.newBuilder()
                     .setCoverage(

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.proto.partition.Restart;
 import com.dellwyn.skyline.server.proto.partition.RestartState;
 import com.dellwyn.skyline.server.proto.partition.SequenceGap;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
+import com.google.common.collect.Range;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.List;
 import java.util.Optional;
@@ -92,12 +93,45 @@ public final class Restarts {
 
     /**
      * Returns the gap that contains {@code sequence}, if only a lost entry can have had it, or the first that follows it, if it
-     * is of another log. Only a gap shows the base of a log that has continued above all bases. Thread-safe.
+     * is of another log. Only a gap shows the base of a log that has continued above all bases. Every log that version 0.1.0
+     * began had the base 0, so such a sequence counts as one of another log. Thread-safe.
      */
     public Optional<SequenceGap> findGap(long sequence) {
+        if (toSequence(sequence) != sequence) {
+            return Optional.empty();
+        }
         return listGaps().stream()
                 .filter(gap -> sequence < gap.getBefore() - Sequences.MIN_RESTART_MS)
-                .filter(gap -> gap.getAfter() < sequence || Sequences.isForeign(sequence, gap.getAfter()))
+                .filter(gap -> gap.getAfter() < sequence
+                        || Sequences.lacksBase(sequence)
+                        || Sequences.isForeign(sequence, gap.getAfter()))
+                .findFirst();
+    }
+
+    /** Returns the feed cursor after {@code sequence}. One of base 0 gets the base to which its log has moved. Thread-safe. */
+    public long toCursor(long sequence) {
+        return Sequences.lacksBase(sequence)
+                ? sequence
+                        + findMove()
+                                .map(move -> Sequences.getBase(move.getBefore()))
+                                .orElse(0L)
+                : sequence;
+    }
+
+    /** The inverse of {@link #toCursor}. The move has skipped all sequences that such cursors use. Thread-safe. */
+    public long toSequence(long cursor) {
+        return findMove()
+                .map(move ->
+                        Range.openClosed(0L, move.getAfter()).contains(cursor - Sequences.getBase(move.getBefore()))
+                                ? cursor - Sequences.getBase(move.getBefore())
+                                : cursor)
+                .orElse(cursor);
+    }
+
+    /** Returns the gap with which a log that version 0.1.0 began has left base 0. */
+    private Optional<SequenceGap> findMove() {
+        return listGaps().stream()
+                .filter(gap -> Sequences.lacksBase(gap.getAfter()))
                 .findFirst();
     }
 

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartsTest {
     private static final long BASE = 300_000_000_000L;
@@ -94,8 +93,10 @@ class RestartsTest {
     @Test
     void recoveredLogOfTheFirstReleaseKeepsTheCursorsOfBothBases() {
         base = 0;
-        long oldCursor = appendUpdate();
+        long oldSequence = appendUpdate();
         restartAfter(Duration.ZERO, 0);
+        long oldCursor = state.getRestarts().toCursor(oldSequence);
+        assertThat(state.getRestarts().toSequence(oldCursor)).isEqualTo(oldSequence);
         long movedCursor = appendUpdate();
 
         restartAfter(Duration.ofSeconds(2), 1);
@@ -130,14 +131,15 @@ class RestartsTest {
     }
 
     @Test
-    void logsOfTheFirstReleaseKeepTheirCursorsAndRefuseLaterOnesOfEachOther() {
+    void logsOfTheFirstReleaseMoveToABaseAndRefuseTheCursorsOfEachOther() {
         base = 0;
         long oldCursor = appendUpdate();
         List<byte[]> copy = Snapshots.captureState(state).get();
         restartAfter(Duration.ZERO, 0);
         long cursor = appendUpdate();
         assertThat(Sequences.isForeign(oldCursor, cursor)).isFalse();
-        assertThat(state.getRestarts().findGap(oldCursor)).isEmpty();
+        assertThat(state.getRestarts().findGap(0)).isEmpty();
+        assertThat(state.getRestarts().findGap(cursor)).isEmpty();
         assertThat(state.getRestarts().findGap(oldCursor + 50)).isPresent();
 
         state = Migration.restoreState(0, copy);
@@ -154,7 +156,6 @@ class RestartsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "all logs of version 0.1.0 had the base 0", withExceptions = AssertionError.class)
     void earlierCursorOfAnotherLogOfTheFirstReleaseIsRefused() {
         base = 0;
         long foreignCursor = appendUpdate();
@@ -167,6 +168,20 @@ class RestartsTest {
         assertThat(Sequences.isForeign(foreignCursor, appendUpdate())
                         || state.getRestarts().findGap(foreignCursor).isPresent())
                 .isTrue();
+    }
+
+    @Test
+    void leaderUpgradesAStateOfAnEarlierFormatHoweverRecentItsLastEntryIs() {
+        formatVersion = 6;
+        long sequence = appendUpdate();
+        state = Migration.restoreState(0, Snapshots.captureState(state).get());
+        assertThat(state.getRestarts().planRestart(sequence, 0, false, 0, nowMs))
+                .isPresent();
+
+        formatVersion = Formats.VERSION;
+        sequence = appendUpdate();
+        assertThat(state.getRestarts().planRestart(sequence, 0, false, 0, nowMs))
+                .isEmpty();
     }
 
     /** Version 0.3.0 skips only the time since the last entry, and must still pass this version after a downgrade. */
