@@ -44,7 +44,7 @@ final class LocalClusterTest {
     }
 
     @Test
-    void servesWithoutTheControlGroupAndThenRestoresItsState() {
+    void servesWithoutTheControlGroupAndThenRestoresItsState() throws IOException {
         try (ClusterFixture fixture = new ClusterFixture(directory, 3)) {
             LocalCluster cluster = fixture.cluster;
             cluster.updateSettings(
@@ -69,13 +69,24 @@ final class LocalClusterTest {
                 assertThat(client.getStatus().getPartitionsCount()).isEqualTo(ClusterFixture.PARTITION_COUNT);
 
                 fixture.eraseData(1);
-                cluster.startStoppedNodes();
-                ClusterFixture.waitForStatus(
-                        client,
-                        status -> assertThat(status.getPartitionsList().stream()
-                                        .mapToLong(PartitionStatus::getTruckCount)
-                                        .sum())
-                                .isPositive());
+                ProcessBuilder builder = NodeCommand.createProcessBuilder(
+                                cluster.getNode(1).configFile())
+                        .redirectErrorStream(true)
+                        .redirectOutput(cluster.getNode(1).logFile().toFile());
+                builder.command().add("--force-recovery-without=");
+                Process control = builder.start();
+                try {
+                    NodeLauncher.waitUntil(() -> client.getStatus().hasControlLeader(), ClusterFixture.TIMEOUT);
+                    assertThat(client.getStatus().hasControlLeader()).isTrue();
+                    ClusterFixture.waitForStatus(
+                            client,
+                            status -> assertThat(status.getPartitionsList().stream()
+                                            .mapToLong(PartitionStatus::getTruckCount)
+                                            .sum())
+                                    .isPositive());
+                } finally {
+                    control.destroyForcibly();
+                }
             }
         }
     }
