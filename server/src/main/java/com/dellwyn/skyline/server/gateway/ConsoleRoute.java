@@ -1,8 +1,11 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.SkylineRequest;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpHeaders;
@@ -18,19 +21,35 @@ import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.file.HttpFile;
 import com.linecorp.armeria.server.file.MediaTypeResolver;
+import io.grpc.StatusRuntimeException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URL;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the web console from memory. Armeria's FileService opens the jar for each request, and leaves it to the GC. */
 final class ConsoleRoute {
+    /** The API's paths are excluded so that a wrong method on one stays a 405. */
+    static final String PATH_REGEX = "^/(?!v1/)";
+
+    /** A link to the console may name the fields of a query. */
+    private static final List<String> LINK_PARAMETER_NAMES = Stream.of(
+                    Pickup.getDescriptor(), SkylineRequest.getDescriptor())
+            .flatMap(message -> message.getFields().stream())
+            .map(FieldDescriptor::getName)
+            .filter(name -> !Set.of("pickup", "min_cut", "include_details").contains(name))
+            .toList();
+
+    private static final String PAGE_PATH = "/index.html";
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
             + "img-src 'self' data:; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
@@ -44,17 +63,34 @@ final class ConsoleRoute {
     }
 
     static void addConsole(ServerBuilder builder, ClassLoader resources) {
-        // The API's paths are excluded so that a wrong method on one stays a 405.
-        builder.route().path("regex:^/(?!v1/)").build(new ConsoleRoute(resources)::serveFile);
+        builder.route().path("regex:" + PATH_REGEX).build(new ConsoleRoute(resources)::serveFile);
     }
 
     private HttpResponse serveFile(ServiceRequestContext context, HttpRequest request) throws Exception {
-        String path = context.path().equals("/") ? "/index.html" : context.path();
+        String path = context.path().equals("/") ? PAGE_PATH : context.path();
         boolean isRead = request.method() == HttpMethod.GET || request.method() == HttpMethod.HEAD;
         HttpService file =
                 isRead && FILE_PATH.matcher(path).matches() ? filesByPath.computeIfAbsent(path, this::loadFile) : null;
         if (file == null) {
             throw HttpStatusException.of(HttpStatus.NOT_FOUND);
+        }
+        UnusedInput.requireNoDeclaredBody(request);
+        boolean isPage = path.equals(PAGE_PATH);
+        try {
+            UnusedInput.requireKnownParameters(context, isPage ? LINK_PARAMETER_NAMES : List.of());
+        } catch (StatusRuntimeException e) {
+            if (!isPage || !request.headers().get(HttpHeaderNames.ACCEPT, "").contains("text/html")) {
+                throw e;
+            }
+            // A browser shows the page whatever its status, so a link to which a mail program has added a parameter
+            // opens.
+            return file.serve(context, request)
+                    .mapHeaders(headers -> headers.status().isSuccess()
+                            ? headers.toBuilder()
+                                    .status(HttpStatus.BAD_REQUEST)
+                                    .removeAndThen(HttpHeaderNames.ETAG)
+                                    .build()
+                            : headers);
         }
         return file.serve(context, request);
     }

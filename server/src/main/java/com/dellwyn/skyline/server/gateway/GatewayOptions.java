@@ -1,10 +1,9 @@
 package com.dellwyn.skyline.server.gateway;
 
-import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.TlsFiles;
+import com.dellwyn.skyline.server.security.TokenVerifier;
 import com.dellwyn.skyline.server.transport.FileDescriptors;
 import java.util.Collection;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param port 0 selects a free port
  * @param tls null serves plain text
- * @param tokenVerifier null grants every request {@link AccessLevel#ADMIN}
+ * @param tokenVerifier null allows every request
  * @param allowedOrigins the origins besides its own whose pages may call the gateway
  */
 public record GatewayOptions(
@@ -31,13 +30,6 @@ public record GatewayOptions(
 
     public GatewayOptions withAllowedOrigins(Collection<String> origins) {
         return new GatewayOptions(host, port, tls, tokenVerifier, limits, Set.copyOf(origins));
-    }
-
-    /** Thread-safe and non-blocking. */
-    @FunctionalInterface
-    public interface TokenVerifier {
-        /** Returns the level that a bearer token grants, or empty if the token is unknown. */
-        Optional<AccessLevel> findAccessLevel(String token);
     }
 
     /** {@code maxUnsentBytes} is the sum over all watch streams past which those that do not read lose their share. */

@@ -13,26 +13,21 @@ import com.dellwyn.skyline.server.gateway.watch.Reachability;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
-import com.dellwyn.skyline.server.security.AccessLevel;
-import com.dellwyn.skyline.server.security.TlsFiles;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import com.google.common.collect.ImmutableList;
-import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.common.util.ThreadFactories;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import io.grpc.BindableService;
-import io.grpc.ServerInterceptors;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.ResourceLeakDetector;
-import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -45,8 +40,6 @@ public final class GatewayRole implements AutoCloseable {
     /** Why a node that has rejoined, and whose queries are fresh, is not ready. */
     public static final String LOADING_ZONES_REASON = "the node's zones are still loading";
 
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration HEALTH_INTERVAL = Duration.ofMillis(100);
     private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(200);
     private static final int MAX_STREAMS_PER_CONNECTION = 10_000;
@@ -107,13 +100,9 @@ public final class GatewayRole implements AutoCloseable {
                 name -> admin.getClusterLoad().getEquipmentNamesList().contains(name));
         backlogs = new BacklogMonitor(runtime, channels, views);
         try {
-            InetSocketAddress address = new InetSocketAddress(options.host(), options.port());
-            if (address.isUnresolved()) {
-                throw new IllegalArgumentException("host \"%s\" does not resolve".formatted(options.host()));
-            }
-            AccessControl access =
-                    new AccessControl(options, address.getAddress().isLoopbackAddress());
-            ServerBuilder builder = configureServer(options, address).decorator(access::serveAllowedOrigins);
+            ServerBuilder builder = Server.builder()
+                    .workerGroup(eventLoops, false)
+                    .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION);
             RequestBudget budget = new RequestBudget(
                     limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops, runtime::getMonotonicNs);
             registry.gauge("skyline.gateway.body.bytes", budget, RequestBudget::getHeldByteCount);
@@ -133,27 +122,20 @@ public final class GatewayRole implements AutoCloseable {
                     eventLoops,
                     runtime,
                     registry);
-            new HttpApi(fleet, metrics, queries, admin, workers, admission, access, budget, responses, pageReads)
+            new HttpApi(fleet, metrics, queries, admin, workers, admission, budget, responses, pageReads)
                     .addRoutes(builder);
-            builder.service(
-                    "/v1/watch",
-                    WebSocketWatchStream.createService(queries, partialCommands)
-                            .decorate(access.createDecorator(AccessLevel.READ)));
+            builder.service("/v1/watch", WebSocketWatchStream.createService(queries, partialCommands));
             GrpcRoutes grpc = new GrpcRoutes(builder, limits.maxRequestBytes());
             grpc.addApi(
-                    ServerInterceptors.intercept(
-                            new GrpcApi(fleet, metrics, queries, admin, workers, admission, responses, pageReads),
-                            access),
+                    new GrpcApi(fleet, metrics, queries, admin, workers, admission, responses, pageReads).bindService(),
                     budget,
                     partialCommands);
             grpc.addHealthAndReflection(createHealthService());
             OperatorRoutes.addProbes(builder, this::checkReadiness);
             OperatorRoutes.addReachability(builder, queries::checkReachability);
-            OperatorRoutes.addMetrics(builder, access, registry, workers);
+            OperatorRoutes.addMetrics(builder, registry, workers);
             ConsoleRoute.addConsole(builder, GatewayRole.class.getClassLoader());
-            new PublicPortGuard(options, runtime::getMonotonicNs, registry).addTo(builder);
-            server = builder.build();
-            server.start().join();
+            server = PublicPort.startServer(builder, options, runtime::getMonotonicNs, registry);
         } catch (RuntimeException e) {
             queries.close();
             backlogs.close();
@@ -163,6 +145,10 @@ public final class GatewayRole implements AutoCloseable {
                     "cannot serve %s:%d: %s".formatted(options.host(), options.port(), cause.getMessage()), cause);
         }
         registry.gauge("skyline.gateway.connections", server, Server::numConnections);
+    }
+
+    List<String> listUnlistedRoutes() {
+        return RouteTable.listUnlistedPatterns(server);
     }
 
     public int getPort() {
@@ -185,30 +171,6 @@ public final class GatewayRole implements AutoCloseable {
                         false,
                         CLOSE_TIMEOUT)
                 .join();
-    }
-
-    private ServerBuilder configureServer(GatewayOptions options, InetSocketAddress address) {
-        TlsFiles tls = options.tls();
-        ServerBuilder builder = Server.builder()
-                .port(address, tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
-                .workerGroup(eventLoops, false)
-                .maxRequestLength(options.limits().maxRequestBytes())
-                .maxNumConnections(options.limits().maxConnections())
-                .requestTimeout(REQUEST_TIMEOUT)
-                .idleTimeout(IDLE_TIMEOUT)
-                .errorHandler(new Errors(options.limits().maxRequestBytes()))
-
-                // Errors logs each failure that is not the client's.
-                .unloggedExceptionsReportInterval(Duration.ZERO)
-                .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
-
-                // StreamResets replaces this limit, after whose GOAWAY gRPC clients report every call in flight as
-                // RESOURCE_EXHAUSTED, which promises that an update was not applied.
-                .http2MaxResetFramesPerWindow(0, 0)
-                .disableServerHeader()
-                .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
-                .setHeader("cross-origin-resource-policy", "same-origin");
-        return tls == null ? builder : builder.tls(tls.readKeyPair());
     }
 
     private BindableService createHealthService() {

@@ -127,6 +127,7 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
 
     @Override
     public void exportFleet(ExportRequest request, StreamObserver<ExportPage> responses) {
+        UnknownFields.requireNone(request);
         PageWriter writer = new PageWriter((ServerCallStreamObserver<ExportPage>) responses);
         var _ = ExportPump.copyPages(fleet, pageReads, workers, writer::writePage)
                 .whenComplete((_, failure) -> {
@@ -140,6 +141,7 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
 
     @Override
     public void getStatus(StatusRequest request, StreamObserver<StatusResponse> responses) {
+        UnknownFields.requireNone(request);
         sendResult(responses, admin::getStatus);
     }
 

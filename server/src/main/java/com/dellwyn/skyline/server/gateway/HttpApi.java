@@ -16,9 +16,9 @@ import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.Fleet;
-import com.dellwyn.skyline.server.security.AccessLevel;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpMethod;
@@ -46,7 +46,7 @@ import java.util.stream.Collectors;
 /** The HTTP and JSON form of the API. JSON is read and written on the workers, because a body can be large. */
 final class HttpApi {
     private static final int MAX_DECODER_COUNT = 3;
-    private static final String TRUCKS_PATH = "/v1/trucks/";
+    static final String TRUCKS_PATH = "/v1/trucks/";
     private static final MediaType JSON_LINES = MediaType.parse("application/x-ndjson");
 
     private final Fleet fleet;
@@ -55,7 +55,6 @@ final class HttpApi {
     private final ClusterAdmin admin;
     private final Executor workers;
     private final RequestAdmission admission;
-    private final AccessControl access;
     private final RequestBudget budget;
     private final ResponseBudget responseBudget;
     private final PageReadQueue pageReads;
@@ -70,7 +69,6 @@ final class HttpApi {
             ClusterAdmin admin,
             Executor workers,
             RequestAdmission admission,
-            AccessControl access,
             RequestBudget budget,
             ResponseBudget responseBudget,
             PageReadQueue pageReads) {
@@ -80,28 +78,26 @@ final class HttpApi {
         this.admin = admin;
         this.workers = workers;
         this.admission = admission;
-        this.access = access;
         this.budget = budget;
         this.responseBudget = responseBudget;
         this.pageReads = pageReads;
     }
 
     void addRoutes(ServerBuilder server) {
-        addRoute(server, HttpMethod.POST, "/v1/updates", AccessLevel.WRITE, this::applyUpdates);
-        addRoute(server, HttpMethod.GET, "prefix:" + TRUCKS_PATH, AccessLevel.READ, this::getTruckByPath);
-        addRoute(server, HttpMethod.POST, "/v1/truck", AccessLevel.READ, this::getTruckByBody);
-        addRoute(server, HttpMethod.POST, "/v1/skyline", AccessLevel.READ, this::querySkyline);
-        addRoute(server, HttpMethod.POST, "/v1/explain", AccessLevel.READ, this::explainTruck);
-        addRoute(server, HttpMethod.GET, "/v1/partitions/{partition}/changes", AccessLevel.READ, this::getChanges);
-        addRoute(server, HttpMethod.GET, "/v1/export", AccessLevel.READ, this::exportFleet);
-        addRoute(server, HttpMethod.GET, "/v1/status", AccessLevel.READ, (_, _) -> createResponse(admin.getStatus()));
-        addRoute(server, HttpMethod.POST, "/v1/nodes/{node_id}/drain", AccessLevel.ADMIN, this::drainNode);
+        addRoute(server, HttpMethod.POST, "/v1/updates", this::applyUpdates);
+        addRoute(server, HttpMethod.GET, "prefix:" + TRUCKS_PATH, this::getTruckByPath);
+        addRoute(server, HttpMethod.POST, "/v1/truck", this::getTruckByBody);
+        addRoute(server, HttpMethod.POST, "/v1/skyline", this::querySkyline);
+        addRoute(server, HttpMethod.POST, "/v1/explain", this::explainTruck);
+        addRoute(server, HttpMethod.GET, "/v1/partitions/{partition}/changes", this::getChanges);
+        addRoute(server, HttpMethod.GET, "/v1/export", this::exportFleet);
+        addRoute(server, HttpMethod.GET, "/v1/status", (_, _) -> createResponse(admin.getStatus()));
+        addRoute(server, HttpMethod.POST, "/v1/nodes/{node_id}/drain", this::drainNode);
     }
 
-    private void addRoute(
-            ServerBuilder server, HttpMethod method, String path, AccessLevel level, HttpService service) {
+    private void addRoute(ServerBuilder server, HttpMethod method, String path, HttpService service) {
         HttpService metered = method == HttpMethod.POST ? service.decorate(budget) : service;
-        server.route().methods(method).path(path).build(metered.decorate(access.createDecorator(level)));
+        server.route().methods(method).path(path).build(metered);
     }
 
     private HttpResponse applyUpdates(ServiceRequestContext context, HttpRequest request) {
@@ -148,12 +144,6 @@ final class HttpApi {
     }
 
     private HttpResponse getChanges(ServiceRequestContext context, HttpRequest request) {
-        for (String name : context.queryParams().names()) {
-            if (!name.equals("after")) {
-                throw Statuses.createInvalidArgument(
-                        "%s is an unknown parameter; the only parameter is after".formatted(name));
-            }
-        }
         ChangesRequest message = ChangesRequest.newBuilder()
                 .setPartition(parsePathInteger(context, "partition"))
                 .setAfter(parseInteger("after", context.queryParams().get("after", "0"), Long.MAX_VALUE))
@@ -196,8 +186,13 @@ final class HttpApi {
     }
 
     private HttpResponse drainNode(ServiceRequestContext context, HttpRequest request) {
-        return createResponse(admin.drainNode(parsePathInteger(context, "node_id"))
-                .thenApply(_ -> DrainNodeResponse.getDefaultInstance()));
+        return serveBody(request, body -> {
+            if (body.length > 0) {
+                JsonReader.mergeObject(JsonReader.parseTree(body), Empty.newBuilder());
+            }
+            return admin.drainNode(parsePathInteger(context, "node_id"))
+                    .thenApply(_ -> DrainNodeResponse.getDefaultInstance());
+        });
     }
 
     /** Reads the body as JSON whatever its Content-Type. */

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.server.gateway.watch.Reachability;
-import com.dellwyn.skyline.server.security.AccessLevel;
+import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
@@ -15,14 +15,14 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** The probes and the metrics. */
-final class OperatorRoutes {
+public final class OperatorRoutes {
     private static final MediaType PROMETHEUS_TEXT = MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
 
     private OperatorRoutes() {}
 
-    static void addProbes(ServerBuilder builder, Supplier<Status> readinessCheck) {
-        builder.service("/healthz", (_, _) -> HttpResponse.of("ok\n"));
-        builder.service("/readyz", (_, _) -> {
+    public static void addProbes(ServerBuilder builder, Supplier<Status> readinessCheck) {
+        addProbe(builder, "/healthz", (_, _) -> HttpResponse.of("ok\n"));
+        addProbe(builder, "/readyz", (_, _) -> {
             Status readiness = readinessCheck.get();
             return readiness.isOk()
                     ? HttpResponse.of("ok\n")
@@ -30,16 +30,33 @@ final class OperatorRoutes {
         });
     }
 
+    /** For a node whose gateway has not started: answers {@code /healthz}, and all other requests with UNAVAILABLE. */
+    public static void addUnavailableRoutes(ServerBuilder builder, Supplier<String> reason) {
+        Supplier<Status> status = () -> Status.UNAVAILABLE.withDescription(reason.get());
+        addProbes(builder, status);
+        builder.serviceUnder("/", (_, request) -> Errors.createRefusal(request, status.get()));
+    }
+
     static void addReachability(ServerBuilder builder, Supplier<Reachability> reachabilityCheck) {
-        builder.service(
+        addProbe(
+                builder,
                 "/reachz",
                 (_, _) -> HttpResponse.of(reachabilityCheck.get().name().toLowerCase(Locale.ROOT) + "\n"));
     }
 
-    static void addMetrics(
-            ServerBuilder builder, AccessControl access, PrometheusMeterRegistry registry, Executor workers) {
-        HttpService metrics = (_, _) -> HttpResponse.of(CompletableFuture.supplyAsync(
-                () -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, registry.scrape()), workers));
-        builder.service("/metrics", metrics.decorate(access.createDecorator(AccessLevel.READ)));
+    public static void addMetrics(ServerBuilder builder, PrometheusMeterRegistry registry, Executor workers) {
+        builder.route()
+                .methods(HttpMethod.GET, HttpMethod.HEAD)
+                .path("/metrics")
+                .build((_, _) -> HttpResponse.of(CompletableFuture.supplyAsync(
+                        () -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, registry.scrape()), workers)));
+    }
+
+    /** OPTIONS is the default method of HAProxy's health checks. */
+    private static void addProbe(ServerBuilder builder, String path, HttpService probe) {
+        builder.route()
+                .methods(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS)
+                .path(path)
+                .build(probe);
     }
 }

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.gateway;
 
-import com.dellwyn.skyline.server.gateway.GatewayOptions.TokenVerifier;
 import com.dellwyn.skyline.server.transport.AnonymousBudget;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -17,10 +16,9 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Bounds what the connections of a public port cost in sum, whichever routes they call. Thread-safe. */
-public final class PublicPortGuard {
+final class PublicPortGuard {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
     private static final long MAX_ANONYMOUS_BYTES = Math.min(64 << 20, HEAP_BYTES / 16);
 
@@ -42,7 +40,8 @@ public final class PublicPortGuard {
 
     private static final AttributeKey<ConnectionGuard> GUARD = AttributeKey.valueOf(PublicPortGuard.class, "guard");
 
-    private final @Nullable TokenVerifier verifier;
+    private final AccessControl access;
+    private final boolean requiresTokens;
     private final LongSupplier nanoClock;
     private final AnonymousBudget budget;
     private final AtomicInteger authenticatedRequestCount = new AtomicInteger();
@@ -50,8 +49,9 @@ public final class PublicPortGuard {
     /** Counted apart, so that they never cause the refusal of a client with a token. */
     private final AtomicInteger anonymousRequestCount = new AtomicInteger();
 
-    public PublicPortGuard(GatewayOptions options, LongSupplier nanoClock, MeterRegistry registry) {
-        this.verifier = options.tokenVerifier();
+    PublicPortGuard(GatewayOptions options, AccessControl access, LongSupplier nanoClock, MeterRegistry registry) {
+        this.access = access;
+        requiresTokens = options.tokenVerifier() != null;
         this.nanoClock = nanoClock;
         budget = new AnonymousBudget(
                 MAX_ANONYMOUS_COUNT,
@@ -68,7 +68,7 @@ public final class PublicPortGuard {
     }
 
     /** Must follow the server's other decorators, so that it sees the requests that they refuse. */
-    public void addTo(ServerBuilder server) {
+    void addTo(ServerBuilder server) {
         server.childChannelPipelineCustomizer(this::guardConnection).decorator(this::serveRequest);
     }
 
@@ -80,7 +80,7 @@ public final class PublicPortGuard {
         pipeline.channel().config().setRecvByteBufAllocator(new SlicedReads(nanoClock));
         ConnectionGuard guard = new ConnectionGuard(pipeline.channel(), budget, nanoClock);
         pipeline.channel().attr(GUARD).set(guard);
-        if (verifier == null) {
+        if (!requiresTokens) {
             guard.onAuthenticated();
         } else {
             Channel acceptor = pipeline.channel().parent();
@@ -97,11 +97,7 @@ public final class PublicPortGuard {
             return HttpResponse.ofFailure(ClosedStreamException.get());
         }
         ConnectionGuard guard = channel.attr(GUARD).get();
-        if (guard.isAnonymous()
-                && verifier != null
-                && AccessControl.findToken(request.headers())
-                        .flatMap(verifier::findAccessLevel)
-                        .isPresent()) {
+        if (guard.isAnonymous() && access.hasValidToken(request.headers())) {
             guard.onAuthenticated();
         }
         AtomicInteger requestCount = guard.isAnonymous() ? anonymousRequestCount : authenticatedRequestCount;

@@ -53,7 +53,7 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
     static HttpService createService(QueryService queries, PartialCommandBudget partialCommands) {
         HttpService service = WebSocketService.builder((context, input) -> startStream(queries, context, input))
                 .subprotocols("skyline")
-                // AccessControl checks the origin, and admits clients that send none.
+                // OriginCheck checks the origin, and admits clients that send none.
                 .allowedOrigins("*")
                 .aggregateContinuation(true)
                 .maxFramePayloadLength(MAX_MESSAGE_BYTES)

@@ -154,7 +154,6 @@ final class Node implements AutoCloseable {
         }
         TlsFiles tls = Credentials.getNodeTlsFiles(securityDirectory);
         TokenTable tokens = Credentials.loadTokens(securityDirectory);
-        return new GatewayOptions(
-                address.host(), address.port(), tls, tokens::findAccessLevel, GatewayOptions.Limits.DEFAULT);
+        return new GatewayOptions(address.host(), address.port(), tls, tokens, GatewayOptions.Limits.DEFAULT);
     }
 }

@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.node;
 
+import com.dellwyn.skyline.server.gateway.PublicPort;
+import com.dellwyn.skyline.server.gateway.OperatorRoutes;
+import io.grpc.Status;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.gateway.GatewayOptions;
 import com.dellwyn.skyline.server.gateway.PublicPortGuard;
@@ -43,35 +46,17 @@ final class ProbeServer implements AutoCloseable {
         ServerBuilder builder = Server.builder()
                 .workerGroup(1)
                 .meterRegistry(NoopMeterRegistry.get())
-                .maxNumConnections(options.limits().maxConnections())
-                .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
-                .disableServerHeader();
-        new PublicPortGuard(options, SystemRuntime.INSTANCE::getMonotonicNs, guardRegistry).addTo(builder);
-        TlsFiles tls = options.tls();
-        if (tls == null) {
-            builder.http(address);
-        } else {
-            builder.https(address).tls(tls.readKeyPair());
-        }
-        HttpService metrics = (_, _) -> HttpResponse.of("%s", registry.scrape());
-        GatewayOptions.TokenVerifier verifier = options.tokenVerifier();
-        if (verifier != null) {
-            metrics = AuthService.builder()
-                    .addOAuth2((_, token) -> CompletableFuture.completedFuture(
-                            verifier.findAccessLevel(token.accessToken()).isPresent()))
-                    .build(metrics);
-        }
+                .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION);
         routes.accept(builder);
-        server = builder.service("/healthz", (_, _) -> HttpResponse.of(HttpStatus.OK))
-                .service("/metrics", metrics)
-                .build();
-        server.start().join();
+        OperatorRoutes.addMetrics(builder, registry, SystemRuntime.INSTANCE::startVirtualThread);
+        server = PublicPort.startServer(builder, options, SystemRuntime.INSTANCE::getMonotonicNs, guardRegistry);
     }
 
     static ProbeServer startForMember(GatewayOptions options, ClusterAdmin admin, PrometheusMeterRegistry registry) {
-        HttpService readiness = (_, _) -> HttpResponse.of(
-                admin.hasRejoined() && admin.hasLoadedZones() ? HttpStatus.OK : HttpStatus.SERVICE_UNAVAILABLE);
-        return new ProbeServer(options, registry, registry, builder -> builder.service("/readyz", readiness));
+        Supplier<Status> readiness = () -> admin.hasRejoined() && admin.hasLoadedZones()
+                ? Status.OK
+                : Status.UNAVAILABLE.withDescription("the node's replicas or zones are still loading");
+        return new ProbeServer(options, registry, registry, builder -> OperatorRoutes.addProbes(builder, readiness));
     }
 
     /** Answers every other request, {@code /readyz} included, with {@code UNAVAILABLE} and {@code reason}. */
@@ -82,7 +67,7 @@ final class ProbeServer implements AutoCloseable {
                 options,
                 registry,
                 new SimpleMeterRegistry(),
-                builder -> builder.serviceUnder("/", UnavailableRoute.createService(reason)));
+                builder -> OperatorRoutes.addUnavailableRoutes(builder, reason));
     }
 
     /** Returns once another server can bind the port. */

@@ -49,7 +49,8 @@ public final class Credentials {
         writeIdentity(directory, "ca", authority.getIdentity());
         writeIdentity(directory, "node", node);
         writeIdentity(directory, "client", authority.issueClientIdentity());
-        StringBuilder hashes = new StringBuilder("# SHA-256 of a token = read, write or admin\n");
+        StringBuilder hashes =
+                new StringBuilder("# SHA-256 of a token = its level, and optionally a name for the audit log\n");
         SecureRandom random = new SecureRandom();
         for (AccessLevel level : AccessLevel.values()) {
             byte[] secret = new byte[TOKEN_BYTE_COUNT];
@@ -58,7 +59,7 @@ public final class Credentials {
             writePrivateFile(directory.resolve(level + ".token"), token + "\n");
             hashes.append(TokenTable.computeHash(token))
                     .append('=')
-                    .append(level)
+                    .append(level + " " + level)
                     .append('\n');
         }
         writePrivateFile(directory.resolve(TOKEN_HASHES_FILE), hashes.toString());

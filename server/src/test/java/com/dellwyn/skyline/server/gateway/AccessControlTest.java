@@ -8,7 +8,6 @@ import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.server.gateway.GatewayOptions.Limits;
-import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.Credentials;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import io.grpc.Grpc;
@@ -27,8 +26,6 @@ import java.net.http.WebSocketHandshakeException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AutoClose;
@@ -38,16 +35,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AccessControlTest {
-    private static final Map<String, AccessLevel> TOKENS =
-            Map.of("r", AccessLevel.READ, "w", AccessLevel.WRITE, "a", AccessLevel.ADMIN);
-
     @AutoClose
     private GatewayFixture fixture;
 
     @Test
     void requiresTheRoleOfEachCall() throws Exception {
-        fixture = new GatewayFixture(new GatewayOptions(
-                GatewayFixture.HOST, 0, null, token -> Optional.ofNullable(TOKENS.get(token)), Limits.DEFAULT));
+        fixture =
+                new GatewayFixture(new GatewayOptions(GatewayFixture.HOST, 0, null, new FakeTokens(), Limits.DEFAULT));
 
         for (String path :
                 List.of("/v1/status", "/v1/trucks/T", "/v1/export", "/v1/partitions/0/changes", "/metrics")) {
@@ -71,7 +65,8 @@ class AccessControlTest {
         assertThat(createStub("r").getStatus(StatusRequest.getDefaultInstance()).getNodesCount())
                 .isEqualTo(1);
         assertThatThrownBy(() -> createStub("r").applyUpdates(UpdateRequest.getDefaultInstance()))
-                .hasMessage("PERMISSION_DENIED: the token has the role read, but this call requires write");
+                .hasMessage(
+                        "PERMISSION_DENIED: the token has the scopes [query, feed, monitor], but this call requires write");
         assertThatThrownBy(() -> createStub("w").drainNode(DrainNodeRequest.getDefaultInstance()))
                 .hasMessageStartingWith("PERMISSION_DENIED");
         assertThat(fixture.admin.drainedNodeIds).containsExactly(1);
@@ -101,13 +96,8 @@ class AccessControlTest {
     @Test
     void servesAnAllowedOriginWithCorsHeadersAndStillRequiresItsToken() throws Exception {
         String origin = "https://dispatch.example";
-        fixture = new GatewayFixture(new GatewayOptions(
-                GatewayFixture.HOST,
-                0,
-                null,
-                token -> Optional.ofNullable(TOKENS.get(token)),
-                Limits.DEFAULT,
-                Set.of(origin)));
+        fixture = new GatewayFixture(
+                new GatewayOptions(GatewayFixture.HOST, 0, null, new FakeTokens(), Limits.DEFAULT, Set.of(origin)));
         HttpRequest preflight = HttpRequest.newBuilder(fixture.createUri("http", "/v1/updates"))
                 .method("OPTIONS", HttpRequest.BodyPublishers.noBody())
                 .headers("Origin", origin, "Access-Control-Request-Method", "POST")

@@ -17,7 +17,6 @@ import java.net.InetSocketAddress;
 import java.net.URL;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class ConsoleRouteTest {
     private static final int CONSOLE_FILE_COUNT = 34;
     private static final GatewayOptions OPTIONS_WITH_TOKENS = new GatewayOptions(
-            GatewayFixture.HOST, 0, null, _ -> Optional.empty(), new Limits(32 << 20, 10, 1_000, 64 << 20));
+            GatewayFixture.HOST, 0, null, new FakeTokens(), new Limits(32 << 20, 10, 1_000, 64 << 20));
 
     @Test
     void opensAFileOnlyOnce() {

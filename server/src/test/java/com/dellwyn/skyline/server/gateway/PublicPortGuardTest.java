@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.server.gateway.GatewayOptions.Limits;
-import com.dellwyn.skyline.server.security.AccessLevel;
 import io.grpc.ManagedChannel;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthGrpc;
@@ -18,7 +17,6 @@ import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -39,7 +37,7 @@ class PublicPortGuardTest {
                     GatewayFixture.HOST,
                     0,
                     null,
-                    token -> Optional.of(AccessLevel.READ).filter(_ -> token.equals("r")),
+                    new FakeTokens(),
                     new Limits(32 << 20, 10, MAX_CONNECTION_COUNT, 64 << 20)),
             GatewayFixture.createRuntime(() -> nanoClock.getAsLong()));
 

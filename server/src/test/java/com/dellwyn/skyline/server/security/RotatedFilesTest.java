@@ -41,8 +41,8 @@ class RotatedFilesTest {
 
     @Test
     void upperCaseHashGrantsItsLevel() throws IOException {
-        assertThat(loadTokens(HASH.toUpperCase(Locale.ROOT) + "=read").findAccessLevel(TOKEN))
-                .contains(AccessLevel.READ);
+        assertThat(loadTokens(HASH.toUpperCase(Locale.ROOT) + "=read").verifyToken(TOKEN))
+                .isEqualTo(new Caller("token:" + HASH.substring(0, 12), AccessLevel.READ.getScopes()));
     }
 
     @Test

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.launch.LoopbackPorts;
 import com.dellwyn.skyline.server.proto.HandshakeGrpc;
 import com.dellwyn.skyline.server.proto.IdentityRequest;
 import com.dellwyn.skyline.server.security.AccessLevel;
+import com.dellwyn.skyline.server.security.Caller;
 import com.dellwyn.skyline.server.security.Credentials;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.google.common.io.Closer;
@@ -202,9 +203,10 @@ final class PeerNetworkTest {
 
         for (AccessLevel level : AccessLevel.values()) {
             String token = Files.readString(directory.resolve(level + ".token")).strip();
-            assertThat(Credentials.loadTokens(directory).findAccessLevel(token)).contains(level);
-            assertThat(Credentials.loadTokens(directory).findAccessLevel(token + "x"))
-                    .isEmpty();
+            assertThat(Credentials.loadTokens(directory).verifyToken(token))
+                    .isEqualTo(new Caller("token:" + level, level.getScopes()));
+            assertThatThrownBy(() -> Credentials.loadTokens(directory).verifyToken(token + "x"))
+                    .hasMessageStartingWith("UNAUTHENTICATED");
         }
         assertThatThrownBy(() -> Credentials.create(directory, List.of())).hasMessageContaining("is not empty");
     }

@@ -1,0 +1,80 @@
+package com.dellwyn.skyline.server.gateway;
+
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Status;
+import io.netty.util.NetUtil;
+import java.util.Objects;
+import java.util.Set;
+
+/** Keeps away the web pages of origins that are not allowed. */
+final class OriginCheck {
+    private static final ResponseHeaders PREFLIGHT_RESPONSE = ResponseHeaders.builder(HttpStatus.NO_CONTENT)
+            .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
+            .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type")
+            .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "600")
+            .build();
+
+    private final boolean isHostChecked;
+    private final String boundHost;
+    private final Set<String> allowedOrigins;
+
+    OriginCheck(GatewayOptions options, boolean isLoopback) {
+        this.isHostChecked = isLoopback && options.tokenVerifier() == null;
+        this.boundHost = options.host();
+        this.allowedOrigins = options.allowedOrigins();
+    }
+
+    /** Decorates every route. */
+    HttpResponse serveAllowedOrigins(HttpService delegate, ServiceRequestContext context, HttpRequest request)
+            throws Exception {
+        String authority = Objects.requireNonNullElse(request.authority(), "");
+        String origin = request.headers().get(HttpHeaderNames.ORIGIN);
+        boolean isCrossOrigin = origin != null && allowedOrigins.contains(origin);
+        if (origin != null
+                && !isCrossOrigin
+                && !origin.replaceFirst("^https?://", "").equalsIgnoreCase(authority)) {
+            return createRefusal(
+                    request,
+                    "Origin is \"%s\", but must match the Host \"%s\" or be in allowed_origins"
+                            .formatted(origin, authority));
+        }
+        if (isHostChecked && !isLocalAuthority(authority)) {
+            return createRefusal(
+                    request,
+                    "Host is \"%s\", but must be localhost or an IP address on a loopback gateway without tokens"
+                            .formatted(authority));
+        }
+        if (origin == null || !isCrossOrigin) {
+            return delegate.serve(context, request);
+        }
+        // Unlike a CorsService's headers, these also reach the responses of the server's error handler.
+        context.mutateAdditionalResponseHeaders(
+                headers -> headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
+                        .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*")
+                        .add(HttpHeaderNames.VARY, "origin"));
+        return request.method() == HttpMethod.OPTIONS
+                ? HttpResponse.of(PREFLIGHT_RESPONSE)
+                : delegate.serve(context, request);
+    }
+
+    /** DNS rebinding needs a name that the page's author controls, which excludes these. */
+    private boolean isLocalAuthority(String authority) {
+        int portIndex = authority.lastIndexOf(':');
+        String host = portIndex > authority.lastIndexOf(']') ? authority.substring(0, portIndex) : authority;
+        return host.equalsIgnoreCase("localhost")
+                || host.equalsIgnoreCase(boundHost)
+                || NetUtil.isValidIpV4Address(host)
+                || NetUtil.isValidIpV6Address(host);
+    }
+
+    private static HttpResponse createRefusal(HttpRequest request, String message) {
+        return Errors.createRefusal(request, Status.PERMISSION_DENIED.withDescription(message));
+    }
+}
