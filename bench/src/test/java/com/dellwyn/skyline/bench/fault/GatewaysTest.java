@@ -43,7 +43,7 @@ final class GatewaysTest {
         Path bundle = Files.writeString(
                 directory.resolve("bundle.pem"),
                 Files.readString(directory.resolve("old/ca.pem")) + Files.readString(directory.resolve("new/ca.pem")));
-        TlsFiles tls = Credentials.getNodeTlsFiles(directory.resolve(issuerName));
+        TlsFiles tls = Credentials.getGatewayTlsFiles(directory.resolve(issuerName));
         Server server = Server.builder()
                 .https(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .tls(TlsKeyPair.of(tls.privateKey().toFile(), tls.certificate().toFile()))

@@ -33,7 +33,7 @@ final class EndpointsTest {
                 directory.resolve("bundle.pem"),
                 Files.readString(directory.resolve("other/ca.pem"))
                         + Files.readString(directory.resolve("own/ca.pem")));
-        TlsFiles tls = Credentials.getNodeTlsFiles(directory.resolve("own"));
+        TlsFiles tls = Credentials.getGatewayTlsFiles(directory.resolve("own"));
         Server server = Server.builder()
                 .https(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .tls(TlsKeyPair.of(tls.privateKey().toFile(), tls.certificate().toFile()))
@@ -56,7 +56,7 @@ final class EndpointsTest {
         Path file = Files.writeString(directory.resolve("empty.pem"), "");
 
         assertThatThrownBy(() -> new Endpoints(List.of(), file, null).createHttpClient())
-                .hasMessageContaining("cannot read the CA certificate " + file);
+                .hasMessageContaining("cannot read the certificate " + file);
     }
 
     private static int fetchStatusCode(String url, Path caCertificate) throws IOException, InterruptedException {

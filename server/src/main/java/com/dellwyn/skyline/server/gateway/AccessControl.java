@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.security.Caller;
 import com.dellwyn.skyline.server.security.Scope;
 import com.dellwyn.skyline.server.security.TokenVerifier;
@@ -12,12 +13,16 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.netty.util.AttributeKey;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a request's bearer token against the scope in the {@link RouteTable}, before its body is read. */
+/** Checks a request's bearer token against the scope in the {@link RouteTable}, before its body is read, and again while it is a stream. */
 final class AccessControl {
     private static final String BEARER_PREFIX = "bearer ";
 
@@ -25,11 +30,16 @@ final class AccessControl {
     private static final String SUBPROTOCOL_PREFIX = "bearer.";
 
     private static final AttributeKey<Caller> CALLER = AttributeKey.valueOf(AccessControl.class, "caller");
+    private static final AttributeKey<Consumer<Status>> STREAM_END =
+            AttributeKey.valueOf(AccessControl.class, "streamEnd");
+    private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(1);
 
     private final @Nullable TokenVerifier verifier;
+    private final AuditLog audit;
 
-    AccessControl(@Nullable TokenVerifier verifier) {
+    AccessControl(@Nullable TokenVerifier verifier, AuditLog audit) {
         this.verifier = verifier;
+        this.audit = audit;
     }
 
     /** Returns who has sent a request whose route has a scope. */
@@ -37,15 +47,33 @@ final class AccessControl {
         return Objects.requireNonNull(context.attr(CALLER));
     }
 
+    /**
+     * Sets how the request's stream is ended, on its event loop, once its token is no longer valid. By default the request
+     * is cancelled with the status.
+     */
+    static void setStreamEnd(ServiceRequestContext context, Consumer<Status> streamEnd) {
+        context.setAttr(STREAM_END, streamEnd);
+    }
+
     /** Decorates every route. */
     HttpResponse serveAuthorized(HttpService delegate, ServiceRequestContext context, HttpRequest request)
             throws Exception {
-        Scope scope = RouteTable.getRule(context).scope();
-        if (scope != null) {
-            Status status = authorizeRequest(context, scope);
-            if (!status.isOk()) {
-                return Errors.createRefusal(request, status);
-            }
+        RouteTable.Rule rule = RouteTable.getRule(context);
+        Scope scope = rule.scope();
+        if (scope == null) {
+            return delegate.serve(context, request);
+        }
+        Optional<String> token = findToken(request.headers());
+        Status status = authorizeRequest(context, token, scope);
+        if (!status.isOk()) {
+            audit.logRefusal(context, context.attr(CALLER), status);
+            return Errors.createRefusal(request, status);
+        }
+        if (scope == Scope.HOLD || scope == Scope.ADMIN) {
+            audit.logCall(context, getCaller(context));
+        }
+        if (rule.isStream() && verifier != null) {
+            startRechecks(context, token, scope);
         }
         return delegate.serve(context, request);
     }
@@ -58,8 +86,24 @@ final class AccessControl {
         }
     }
 
-    private Status authorizeRequest(ServiceRequestContext context, Scope scope) {
-        Optional<String> token = findToken(context.request().headers());
+    private void startRechecks(ServiceRequestContext context, Optional<String> token, Scope scope) {
+        AtomicBoolean hasEnded = new AtomicBoolean();
+        Future<?> rechecks = TaskGuard.repeatTask(context.eventLoop().withoutContext(), RECHECK_INTERVAL, () -> {
+            Status status = authorizeRequest(context, token, scope);
+            if (!status.isOk() && !hasEnded.getAndSet(true)) {
+                audit.logRefusal(context, getCaller(context), status);
+                Consumer<Status> streamEnd = context.attr(STREAM_END);
+                if (streamEnd == null) {
+                    context.cancel(status.asRuntimeException());
+                } else {
+                    streamEnd.accept(status);
+                }
+            }
+        });
+        var _ = context.log().whenComplete().thenRun(() -> rechecks.cancel(false));
+    }
+
+    private Status authorizeRequest(ServiceRequestContext context, Optional<String> token, Scope scope) {
         if (token.isEmpty() && verifier != null) {
             return Status.UNAUTHENTICATED.withDescription("the header \"Authorization: Bearer TOKEN\" is missing");
         }

@@ -1,35 +1,35 @@
 package com.dellwyn.skyline.server.gateway;
 
-import com.dellwyn.skyline.server.security.TlsFiles;
 import com.dellwyn.skyline.server.security.TokenVerifier;
 import com.dellwyn.skyline.server.transport.FileDescriptors;
-import java.util.Collection;
+import com.linecorp.armeria.common.TlsKeyPair;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a gateway's public port.
  *
  * @param port 0 selects a free port
- * @param tls null serves plain text
+ * @param tls returns the certificate for the next handshake; null serves plain text
  * @param tokenVerifier null allows every request
  * @param allowedOrigins the origins besides its own whose pages may call the gateway
  */
 public record GatewayOptions(
         String host,
         int port,
-        @Nullable TlsFiles tls,
+        @Nullable Supplier<TlsKeyPair> tls,
         @Nullable TokenVerifier tokenVerifier,
         Limits limits,
         Set<String> allowedOrigins) {
 
     public GatewayOptions(
-            String host, int port, @Nullable TlsFiles tls, @Nullable TokenVerifier tokenVerifier, Limits limits) {
+            String host,
+            int port,
+            @Nullable Supplier<TlsKeyPair> tls,
+            @Nullable TokenVerifier tokenVerifier,
+            Limits limits) {
         this(host, port, tls, tokenVerifier, limits, Set.of());
-    }
-
-    public GatewayOptions withAllowedOrigins(Collection<String> origins) {
-        return new GatewayOptions(host, port, tls, tokenVerifier, limits, Set.copyOf(origins));
     }
 
     /** {@code maxUnsentBytes} is the sum over all watch streams past which those that do not read lose their share. */

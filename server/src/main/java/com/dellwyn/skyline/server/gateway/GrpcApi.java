@@ -147,6 +147,7 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
 
     @Override
     public void drainNode(DrainNodeRequest request, StreamObserver<DrainNodeResponse> responses) {
+        AuditLog.setTarget(ServiceRequestContext.current(), "node " + request.getNodeId());
         sendResult(
                 responses,
                 () -> admin.drainNode(UnknownFields.requireNone(request).getNodeId())

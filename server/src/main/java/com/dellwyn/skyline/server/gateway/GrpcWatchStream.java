@@ -29,6 +29,10 @@ final class GrpcWatchStream implements StreamObserver<WatchCommand>, ClientStrea
         this.session = queries.openSession(context.eventLoop().withoutContext(), encoder, this);
         this.responses.setOnCancelHandler(session::close);
         this.responses.setOnCloseHandler(session::close);
+        AccessControl.setStreamEnd(context, status -> {
+            session.close();
+            abort(status);
+        });
     }
 
     @Override

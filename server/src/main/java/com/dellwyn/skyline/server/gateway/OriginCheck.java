@@ -12,6 +12,7 @@ import io.grpc.Status;
 import io.netty.util.NetUtil;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Keeps away the web pages of origins that are not allowed. */
 final class OriginCheck {
@@ -21,11 +22,13 @@ final class OriginCheck {
             .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "600")
             .build();
 
+    private final AuditLog audit;
     private final boolean isHostChecked;
     private final String boundHost;
     private final Set<String> allowedOrigins;
 
-    OriginCheck(GatewayOptions options, boolean isLoopback) {
+    OriginCheck(GatewayOptions options, AuditLog audit, boolean isLoopback) {
+        this.audit = audit;
         this.isHostChecked = isLoopback && options.tokenVerifier() == null;
         this.boundHost = options.host();
         this.allowedOrigins = options.allowedOrigins();
@@ -37,17 +40,15 @@ final class OriginCheck {
         String authority = Objects.requireNonNullElse(request.authority(), "");
         String origin = request.headers().get(HttpHeaderNames.ORIGIN);
         boolean isCrossOrigin = origin != null && allowedOrigins.contains(origin);
-        if (origin != null
-                && !isCrossOrigin
-                && !origin.replaceFirst("^https?://", "").equalsIgnoreCase(authority)) {
-            return createRefusal(
-                    request,
+        if (origin != null && !isCrossOrigin && !isOriginOfAuthority(origin, authority)) {
+            return refuseRequest(
+                    context,
                     "Origin is \"%s\", but must match the Host \"%s\" or be in allowed_origins"
                             .formatted(origin, authority));
         }
         if (isHostChecked && !isLocalAuthority(authority)) {
-            return createRefusal(
-                    request,
+            return refuseRequest(
+                    context,
                     "Host is \"%s\", but must be localhost or an IP address on a loopback gateway without tokens"
                             .formatted(authority));
         }
@@ -64,6 +65,16 @@ final class OriginCheck {
                 : delegate.serve(context, request);
     }
 
+    /** Browsers omit the scheme's default port, and some proxies add it. */
+    private static boolean isOriginOfAuthority(String origin, String authority) {
+        return Stream.of(
+                        "http://" + authority.replaceFirst(":80$", ""),
+                        "https://" + authority.replaceFirst(":443$", ""),
+                        "http://" + authority,
+                        "https://" + authority)
+                .anyMatch(origin::equalsIgnoreCase);
+    }
+
     /** DNS rebinding needs a name that the page's author controls, which excludes these. */
     private boolean isLocalAuthority(String authority) {
         int portIndex = authority.lastIndexOf(':');
@@ -74,7 +85,9 @@ final class OriginCheck {
                 || NetUtil.isValidIpV6Address(host);
     }
 
-    private static HttpResponse createRefusal(HttpRequest request, String message) {
-        return Errors.createRefusal(request, Status.PERMISSION_DENIED.withDescription(message));
+    private HttpResponse refuseRequest(ServiceRequestContext context, String message) {
+        Status status = Status.PERMISSION_DENIED.withDescription(message);
+        audit.logRefusal(context, null, status);
+        return Errors.createRefusal(context.request(), status);
     }
 }

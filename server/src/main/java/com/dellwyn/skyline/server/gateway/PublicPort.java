@@ -1,19 +1,25 @@
 package com.dellwyn.skyline.server.gateway;
 
-import com.dellwyn.skyline.server.security.TlsFiles;
+import com.dellwyn.skyline.server.security.JwtVerifier;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.SessionProtocol;
+import com.linecorp.armeria.common.TlsKeyPair;
+import com.linecorp.armeria.common.TlsProvider;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** The settings and checks that the public port of every node has, whichever routes it serves. */
 public final class PublicPort {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+
+    /** The longest JWT, and as much again for the cookies and the other headers of proxies. */
+    private static final int MAX_HEADER_BYTES = 2 * JwtVerifier.MAX_TOKEN_LENGTH;
 
     private PublicPort() {}
 
@@ -24,16 +30,20 @@ public final class PublicPort {
         if (address.isUnresolved()) {
             throw new IllegalArgumentException("host \"%s\" does not resolve".formatted(options.host()));
         }
-        TlsFiles tls = options.tls();
+        Supplier<TlsKeyPair> tls = options.tls();
         if (tls != null) {
-            builder.tls(tls.readKeyPair());
+            builder.tlsProvider((TlsProvider) _ -> tls.get());
         }
-        AccessControl access = new AccessControl(options.tokenVerifier());
-        OriginCheck origins = new OriginCheck(options, address.getAddress().isLoopbackAddress());
+        AuditLog audit = new AuditLog(nanoClock);
+        AccessControl access = new AccessControl(options.tokenVerifier(), audit);
+        OriginCheck origins =
+                new OriginCheck(options, audit, address.getAddress().isLoopbackAddress());
         builder.port(address, tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
                 .maxRequestLength(options.limits().maxRequestBytes())
                 .maxNumConnections(options.limits().maxConnections())
                 .requestTimeout(REQUEST_TIMEOUT)
+                .http1MaxHeaderSize(MAX_HEADER_BYTES)
+                .http2MaxHeaderListSize(MAX_HEADER_BYTES)
                 .idleTimeout(IDLE_TIMEOUT)
                 .errorHandler(new Errors(options.limits().maxRequestBytes()))
 

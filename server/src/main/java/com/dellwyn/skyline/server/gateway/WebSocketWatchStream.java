@@ -2,12 +2,15 @@ package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.server.gateway.json.JsonReader;
+import com.dellwyn.skyline.server.gateway.json.JsonWriter;
 import com.dellwyn.skyline.server.gateway.watch.ClientStream;
 import com.dellwyn.skyline.server.gateway.watch.PlainEncoder;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.gateway.watch.WatchSession;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.linecorp.armeria.common.stream.ClosedStreamException;
 import com.linecorp.armeria.common.websocket.WebSocket;
 import com.linecorp.armeria.common.websocket.WebSocketCloseStatus;
@@ -32,6 +35,9 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
 
     /** Larger commands end the connection instead of getting an error frame. */
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+    /** A longer close frame is a protocol error, which a client reports as 1006 without a reason. */
+    private static final int MAX_REASON_BYTES = 123;
 
     private static final int MAX_FRAME_HEADER_BYTES = 10;
 
@@ -68,6 +74,7 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
         EventLoop eventLoop = context.eventLoop().withoutContext();
         WebSocketWatchStream stream =
                 new WebSocketWatchStream(queries, eventLoop, new SendQueue(context, queries::getMonotonicNs));
+        AccessControl.setStreamEnd(context, stream::endForToken);
         input.subscribe(stream, eventLoop);
         return stream.output;
     }
@@ -146,13 +153,30 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
             case RESOURCE_EXHAUSTED -> WebSocketCloseStatus.POLICY_VIOLATION;
             default -> WebSocketCloseStatus.INTERNAL_SERVER_ERROR;
         };
-        output.close(closeStatus, Objects.requireNonNullElse(status.getDescription(), ""));
+        closeWithReason(closeStatus, Objects.requireNonNullElse(status.getDescription(), ""));
     }
 
     @Override
     public void reset() {
         sendQueue.resetExclusiveConnection();
         output.abort(ClosedStreamException.get());
+    }
+
+    /** The close code also reaches a client that is within a fragmented message, which an error frame cannot interrupt. */
+    private void endForToken(Status status) {
+        session.close();
+        if (!isWithinMessage) {
+            writeFrame(JsonWriter.encodeError(Statuses.toError(status)), true);
+        }
+        // The codes from 4000 are the application's. These end in the HTTP status.
+        int closeCode = status.getCode() == Status.Code.UNAUTHENTICATED ? 4401 : 4403;
+        closeWithReason(WebSocketCloseStatus.valueOf(closeCode), status.getCode() + ": " + status.getDescription());
+    }
+
+    private void closeWithReason(WebSocketCloseStatus closeStatus, String reason) {
+        output.close(
+                closeStatus,
+                Ascii.truncate(CharMatcher.ascii().negate().replaceFrom(reason, '?'), MAX_REASON_BYTES, "..."));
     }
 
     private void writeFrame(byte[] fragment, boolean isFinal) {

@@ -5,7 +5,7 @@ import com.dellwyn.skyline.server.control.ControlOptions;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.node.Versions;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
-import com.dellwyn.skyline.server.security.Credentials;
+import com.dellwyn.skyline.server.security.SecurityDirectory;
 import com.dellwyn.skyline.server.transport.PeerIdentity;
 import com.dellwyn.skyline.server.transport.PeerNetwork;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -32,7 +32,6 @@ public final class OperatorSession implements AutoCloseable {
     }
 
     OperatorSession(NodeConfig config, Map<Integer, String> addressesByNode) {
-        config.checkSecurityFiles();
         options = config.toControlOptions();
         network = new PeerNetwork(
                 new PeerIdentity(
@@ -42,7 +41,9 @@ public final class OperatorSession implements AutoCloseable {
                         Versions.getPeerProtocol(),
                         () -> ""),
                 addressesByNode::get,
-                config.getSecurityDirectory().map(Credentials::getNodeTlsFiles).orElse(null));
+                config.loadSecurityDirectory()
+                        .map(SecurityDirectory::getPeerTls)
+                        .orElse(null));
     }
 
     /** Returns an initializer that asks the seeds and {@code otherNodeIds}. */

@@ -12,9 +12,6 @@ import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.replication.StorageOptions;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
-import com.dellwyn.skyline.server.security.Credentials;
-import com.dellwyn.skyline.server.security.TlsFiles;
-import com.dellwyn.skyline.server.security.TokenTable;
 import com.dellwyn.skyline.server.transport.HostPort;
 import com.dellwyn.skyline.server.transport.MeteredChannels;
 import com.dellwyn.skyline.server.transport.MonitoredChannels;
@@ -22,7 +19,6 @@ import com.dellwyn.skyline.server.transport.PeerIdentity;
 import com.dellwyn.skyline.server.transport.PeerNetwork;
 import io.grpc.BindableService;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -56,8 +52,8 @@ final class Node implements AutoCloseable {
     void run(Optional<Set<Integer>> lostNodeIds) throws IOException {
         ClassArchiveBuilder.startIfNeeded(resources);
         config.checkExposure();
-        config.checkSecurityFiles();
-        GatewayOptions gatewayOptions = createGatewayOptions().withAllowedOrigins(settings.getAllowedOriginsList());
+        NodeSecurity security = resources.addResource(new NodeSecurity(config));
+        GatewayOptions gatewayOptions = security.createGatewayOptions();
         resources.addResource(DataDirectory.lockDirectory(config.getDataDirectory()));
         WarmupSchedule warmup = WarmupSchedule.startWarmup(config);
         CompilerDirectives.applyIfEnabled(config.getDataDirectory());
@@ -67,6 +63,7 @@ final class Node implements AutoCloseable {
         ControlOptions controlOptions = config.toControlOptions();
         ProcessFence fence = new ProcessFence(controlOptions, views, runtime.createUniqueId());
         NodeMetrics metrics = resources.addResource(new NodeMetrics());
+        security.registerMeters(metrics.getRegistry());
         PeerNetwork network = resources.addResource(new PeerNetwork(
                 new PeerIdentity(
                         settings.getClusterName(),
@@ -75,7 +72,7 @@ final class Node implements AutoCloseable {
                         Versions.getPeerProtocol(),
                         views::getClusterId),
                 nodeId -> controlOptions.findPeerAddress(nodeId, views).orElse(null),
-                config.getSecurityDirectory().map(Credentials::getNodeTlsFiles).orElse(null)));
+                security.getPeerTls()));
         MonitoredChannels channels = resources.addResource(new MonitoredChannels(
                 new MeteredChannels(fence.addIdentityHeader(network), metrics.getRegistry()), runtime));
         BackendRoles roles = resources.addResource(new BackendRoles(
@@ -144,16 +141,5 @@ final class Node implements AutoCloseable {
     public void close() {
         LOG.info("Node {} is shutting down", config.getNodeId());
         resources.close();
-    }
-
-    private GatewayOptions createGatewayOptions() throws IOException {
-        HostPort address = HostPort.parse(settings.getPublicAddress());
-        Path securityDirectory = config.getSecurityDirectory().orElse(null);
-        if (securityDirectory == null) {
-            return GatewayOptions.createPlaintext(address.host(), address.port());
-        }
-        TlsFiles tls = Credentials.getNodeTlsFiles(securityDirectory);
-        TokenTable tokens = Credentials.loadTokens(securityDirectory);
-        return new GatewayOptions(address.host(), address.port(), tls, tokens, GatewayOptions.Limits.DEFAULT);
     }
 }

@@ -3,10 +3,10 @@ package com.dellwyn.skyline.server.node;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.control.ControlOptions;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
+import com.dellwyn.skyline.server.proto.JwtSettings;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeSettings;
-import com.dellwyn.skyline.server.security.Credentials;
-import com.dellwyn.skyline.server.security.TlsValidator;
+import com.dellwyn.skyline.server.security.SecurityDirectory;
 import com.dellwyn.skyline.server.transport.HostPort;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
@@ -32,6 +32,10 @@ public final class NodeConfig {
     /** The form in which a browser sends it. */
     private static final Pattern ORIGIN =
             Pattern.compile("(?!http:.*:80$|https:.*:443$)https?://([a-z0-9._-]+|\\[[0-9a-f:]+])(:\\d{1,5})?");
+
+    /** Whoever can change the keys in transit can sign any token. */
+    private static final Pattern JWKS_URL = Pattern.compile(
+            "(https://([A-Za-z0-9.-]+|\\[[0-9a-fA-F:]+])|http://(localhost|127(\\.\\d{1,3}){3}|\\[::1]))(:\\d{1,5})?(/[\\w.~!$&'()*+,;=:@/?%-]*)?");
 
     private static final NodeSettings DEFAULTS = NodeSettings.newBuilder()
             .setClusterName("skyline")
@@ -108,6 +112,10 @@ public final class NodeConfig {
                 : Optional.empty();
     }
 
+    Path resolvePath(String path) {
+        return baseDirectory.resolve(path);
+    }
+
     public ControlOptions toControlOptions() {
         Map<Integer, String> addresses = new TreeMap<>(settings.getSeedsMap());
         addresses.put(getNodeId(), settings.getAdvertisedPeerAddress());
@@ -141,22 +149,15 @@ public final class NodeConfig {
     }
 
     /** Refuses a {@code security_dir} that lacks one of a node's files, or whose TLS files do not fit each other. */
-    public void checkSecurityFiles() {
-        getSecurityDirectory().ifPresent(this::checkSecurityFiles);
-    }
-
-    private void checkSecurityFiles(Path directory) {
-        String prefix = "security_dir is '%s', but ".formatted(settings.getSecurityDir());
-        for (Path file : Credentials.listNodeFiles(directory)) {
-            require(
-                    Files.isReadable(file),
-                    prefix + file.normalize() + " is missing or not readable. 'skyline credentials' creates it");
-        }
-        try {
-            TlsValidator.validateNodeFiles(Credentials.getNodeTlsFiles(directory));
-        } catch (IOException e) {
-            throw new ConfigException(prefix + e.getMessage(), e);
-        }
+    public Optional<SecurityDirectory> loadSecurityDirectory() {
+        return getSecurityDirectory().map(directory -> {
+            try {
+                return new SecurityDirectory(directory);
+            } catch (IOException e) {
+                throw new ConfigException(
+                        "security_dir is '%s', but %s".formatted(settings.getSecurityDir(), e.getMessage()), e);
+            }
+        });
     }
 
     private void checkExposure(String field, String address) {
@@ -214,6 +215,9 @@ public final class NodeConfig {
                     "allowed_origins contains '%s', but an origin is http[s]://host[:port] in lower case, without a wildcard, a path or the scheme's default port"
                             .formatted(origin));
         }
+        if (settings.hasJwt()) {
+            validateJwt(settings.getJwt());
+        }
         requireRange("node_id", getNodeId(), 0, MAX_NODE_ID);
         requireRange("partition_count", settings.getPartitionCount(), 1, MAX_PARTITION_COUNT);
         requireRange("initial_node_count", settings.getInitialNodeCount(), 1, MAX_NODE_COUNT);
@@ -239,6 +243,17 @@ public final class NodeConfig {
         });
         settings.getPeerAddressOverridesMap()
                 .forEach((nodeId, address) -> parseAddress("peer_address_overrides." + nodeId, address));
+    }
+
+    private static void validateJwt(JwtSettings jwt) {
+        require(!jwt.getIssuer().isEmpty(), "jwt.issuer is required");
+        require(!jwt.getAudience().isEmpty(), "jwt.audience is required");
+        require(jwt.hasJwksUrl() || jwt.hasJwksFile(), "jwt.jwks_url or jwt.jwks_file is required");
+        require(
+                !jwt.hasJwksUrl() || JWKS_URL.matcher(jwt.getJwksUrl()).matches(),
+                "jwt.jwks_url is '%s', but must be an https URL, or an http URL on loopback"
+                        .formatted(jwt.getJwksUrl()));
+        require(!jwt.hasCaFile() || jwt.getJwksUrl().startsWith("https:"), "jwt.ca_file needs an https jwt.jwks_url");
     }
 
     private static String requireSpecificHost(String field, String address) {

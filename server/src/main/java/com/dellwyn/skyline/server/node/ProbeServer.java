@@ -1,21 +1,14 @@
 package com.dellwyn.skyline.server.node;
 
-import com.dellwyn.skyline.server.gateway.PublicPort;
-import com.dellwyn.skyline.server.gateway.OperatorRoutes;
-import io.grpc.Status;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.gateway.GatewayOptions;
-import com.dellwyn.skyline.server.gateway.PublicPortGuard;
-import com.dellwyn.skyline.server.gateway.UnavailableRoute;
+import com.dellwyn.skyline.server.gateway.OperatorRoutes;
+import com.dellwyn.skyline.server.gateway.PublicPort;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
-import com.dellwyn.skyline.server.security.TlsFiles;
-import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.metric.NoopMeterRegistry;
-import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
-import com.linecorp.armeria.server.auth.AuthService;
+import io.grpc.Status;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;

@@ -4,17 +4,22 @@ import com.dellwyn.skyline.server.security.CertificateAuthority.Identity;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.SecureRandom;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -25,60 +30,107 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 
 /** The directory that holds a cluster's certificates and tokens. */
 public final class Credentials {
-    private static final String TOKEN_HASHES_FILE = "token-hashes.properties";
+    static final String TOKEN_HASHES_FILE = "token-hashes.properties";
+
+    private static final SecureRandom RANDOM = new SecureRandom();
     private static final int TOKEN_BYTE_COUNT = 32;
 
     private Credentials() {}
 
     /**
-     * Creates an authority, a node certificate, a client certificate and one token per access level. Only the owner can
-     * read the files.
+     * Creates an authority, the certificates of nodes, gateways and clients, and one token per access level. Only the owner
+     * can read the files.
      *
      * @param directory must be absent or empty
      * @param hostNames the DNS names and IP addresses at which clients reach the gateways, besides loopback
      */
     public static void create(Path directory, List<String> hostNames) throws IOException {
         CertificateAuthority authority = new CertificateAuthority();
-        Identity node = authority.issueNodeIdentity(hostNames);
+        Identity gateway = authority.issueGatewayIdentity(hostNames);
         Files.createDirectories(directory);
         try (Stream<Path> files = Files.list(directory)) {
             if (files.findAny().isPresent()) {
-                throw new IOException("The directory %s is not empty".formatted(directory));
+                throw new IOException(
+                        "The directory %s is not empty. --renew and --add-token change existing credentials"
+                                .formatted(directory));
             }
         }
         writeIdentity(directory, "ca", authority.getIdentity());
-        writeIdentity(directory, "node", node);
+        writeIdentity(directory, "node", authority.issueNodeIdentity());
+        writeIdentity(directory, "gateway", gateway);
         writeIdentity(directory, "client", authority.issueClientIdentity());
-        StringBuilder hashes =
-                new StringBuilder("# SHA-256 of a token = its level, and optionally a name for the audit log\n");
-        SecureRandom random = new SecureRandom();
+        writePrivateFile(
+                directory.resolve(TOKEN_HASHES_FILE),
+                "# SHA-256 of a token = its level, and optionally a name for the audit log\n");
         for (AccessLevel level : AccessLevel.values()) {
-            byte[] secret = new byte[TOKEN_BYTE_COUNT];
-            random.nextBytes(secret);
-            String token = level + "_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
-            writePrivateFile(directory.resolve(level + ".token"), token + "\n");
-            hashes.append(TokenTable.computeHash(token))
-                    .append('=')
-                    .append(level + " " + level)
-                    .append('\n');
+            addToken(directory, level.toString(), level);
         }
-        writePrivateFile(directory.resolve(TOKEN_HASHES_FILE), hashes.toString());
+    }
+
+    /**
+     * Issues the certificates of nodes and gateways again, with new keys, under the directory's authority. A gateway
+     * certificate of another authority stays.
+     *
+     * @param addedHostNames the gateway certificate names these besides its current hosts
+     * @return the gateway certificate's hosts, or empty if it has stayed
+     */
+    public static Optional<List<String>> renewCertificates(Path directory, List<String> addedHostNames)
+            throws IOException {
+        CertificateAuthority authority =
+                CertificateAuthority.load(directory.resolve("ca.pem"), directory.resolve("ca-key.pem"));
+        Path gatewayFile = getGatewayTlsFiles(directory).certificate();
+        X509Certificate current = readCertificates(
+                        Files.exists(gatewayFile)
+                                ? gatewayFile
+                                : getNodeTlsFiles(directory).certificate())
+                .getFirst();
+        Optional<List<String>> hostNames = Optional.of(Stream.concat(
+                                TlsFiles.listHostNames(current).stream()
+                                        .filter(name -> !TlsFiles.matchesNodeName(name)),
+                                addedHostNames.stream())
+                        .distinct()
+                        .toList())
+                .filter(_ -> !Files.exists(gatewayFile) || authority.isIssuerOf(current));
+        if (hostNames.isPresent()) {
+            writeIdentity(directory, "gateway", authority.issueGatewayIdentity(hostNames.get()));
+        } else if (!addedHostNames.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "%s is from another authority, which must add the hosts %s".formatted(gatewayFile, addedHostNames));
+        }
+        writeIdentity(directory, "node", authority.issueNodeIdentity());
+        return hostNames;
+    }
+
+    /** Writes a new token to {@code name}.token, and adds its hash to the nodes' file. */
+    public static void addToken(Path directory, String name, AccessLevel level) throws IOException {
+        if (!name.matches("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}")) {
+            throw new IllegalArgumentException(
+                    "the token name is '%s', but must be 1 to 64 letters, digits and ._@- characters".formatted(name));
+        }
+        Path hashFile = directory.resolve(TOKEN_HASHES_FILE);
+        String hashes = Files.readString(hashFile).stripTrailing();
+        Path tokenFile = directory.resolve(name + ".token");
+        if (Files.exists(tokenFile)) {
+            throw new FileAlreadyExistsException(tokenFile.toString());
+        }
+        byte[] secret = new byte[TOKEN_BYTE_COUNT];
+        RANDOM.nextBytes(secret);
+        String token = level + "_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+        writePrivateFile(tokenFile, token + "\n");
+        writePrivateFile(hashFile, hashes + "\n" + TokenTable.computeHash(token) + "=" + level + " " + name + "\n");
     }
 
     public static TlsFiles getNodeTlsFiles(Path directory) {
+        return getTlsFiles(directory, "node");
+    }
+
+    public static TlsFiles getGatewayTlsFiles(Path directory) {
+        return getTlsFiles(directory, "gateway");
+    }
+
+    private static TlsFiles getTlsFiles(Path directory, String name) {
         return new TlsFiles(
-                directory.resolve("ca.pem"), directory.resolve("node.pem"), directory.resolve("node-key.pem"));
-    }
-
-    /** Returns the files that a node reads. */
-    public static List<Path> listNodeFiles(Path directory) {
-        TlsFiles tls = getNodeTlsFiles(directory);
-        return List.of(
-                tls.authorityCertificate(), tls.certificate(), tls.privateKey(), directory.resolve(TOKEN_HASHES_FILE));
-    }
-
-    public static TokenTable loadTokens(Path directory) throws IOException {
-        return TokenTable.load(directory.resolve(TOKEN_HASHES_FILE));
+                directory.resolve("ca.pem"), directory.resolve(name + ".pem"), directory.resolve(name + "-key.pem"));
     }
 
     /** Returns a client context that trusts every certificate in the PEM file {@code caFile}, and no other. */
@@ -97,21 +149,33 @@ public final class Credentials {
      * authorities have the same subject.
      */
     public static X509TrustManager createTrustManager(Path caFile) throws IOException {
-        try (InputStream input = Files.newInputStream(caFile)) {
+        try {
             KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
             trusted.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+            for (X509Certificate certificate : readCertificates(caFile)) {
                 trusted.setCertificateEntry("ca-" + trusted.size(), certificate);
-            }
-            if (trusted.size() == 0) {
-                throw new CertificateException("the file has no certificate");
             }
             var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trustManagers.init(trusted);
             return (X509TrustManager) trustManagers.getTrustManagers()[0];
-        } catch (IOException | GeneralSecurityException e) {
-            throw new IOException("cannot read the CA certificate " + caFile + ": " + e, e);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("This JDK cannot create a trust manager", e);
+        }
+    }
+
+    /** Returns at least one certificate. */
+    static List<X509Certificate> readCertificates(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            List<X509Certificate> certificates =
+                    CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+                            .map(X509Certificate.class::cast)
+                            .toList();
+            if (certificates.isEmpty()) {
+                throw new CertificateException("the file has no certificate");
+            }
+            return certificates;
+        } catch (IOException | CertificateException e) {
+            throw new IOException("cannot read the certificate " + file + ": " + e, e);
         }
     }
 
@@ -129,8 +193,22 @@ public final class Credentials {
         return text.toString();
     }
 
+    /** Replaces the file in one step, because a node may be reading it. A replaced file keeps its owner and permissions. */
     private static void writePrivateFile(Path file, String content) throws IOException {
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(file, content);
+        // A temporary file is created for its owner only.
+        Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".new-", "");
+        try {
+            Files.writeString(temporaryFile, content, StandardOpenOption.SYNC);
+            if (Files.exists(file)) {
+                PosixFileAttributes attributes = Files.readAttributes(file, PosixFileAttributes.class);
+                PosixFileAttributeView view = Files.getFileAttributeView(temporaryFile, PosixFileAttributeView.class);
+                view.setOwner(attributes.owner());
+                view.setGroup(attributes.group());
+                view.setPermissions(attributes.permissions());
+            }
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
     }
 }

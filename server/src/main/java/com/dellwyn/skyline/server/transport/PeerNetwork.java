@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.transport;
 
 import com.dellwyn.skyline.server.runtime.TaskGuard;
-import com.dellwyn.skyline.server.security.Credentials;
+import com.dellwyn.skyline.server.security.PeerTls;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
@@ -13,15 +13,11 @@ import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
-import io.grpc.ServerCredentials;
 import io.grpc.Status;
-import io.grpc.TlsChannelCredentials;
-import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +42,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
 
     private final PeerIdentity identity;
     private final IntFunction<@Nullable String> addressResolver;
-    private final @Nullable TlsFiles tls;
+    private final @Nullable PeerTls tls;
     private final ChannelCredentials channelCredentials;
     private final EventLoops eventLoops = new EventLoops();
     private final Map<ConnectionKey, PeerConnection> connections = new ConcurrentHashMap<>();
@@ -59,13 +55,13 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
      * Creates a network without a server.
      *
      * @param addressResolver returns the current {@code host:port} of a node, or null if the node is unknown
-     * @param tls the files for mutual TLS, or null for plain text
+     * @param tls null for plain text
      */
-    public PeerNetwork(PeerIdentity identity, IntFunction<@Nullable String> addressResolver, @Nullable TlsFiles tls) {
+    public PeerNetwork(PeerIdentity identity, IntFunction<@Nullable String> addressResolver, @Nullable PeerTls tls) {
         this.identity = identity;
         this.addressResolver = addressResolver;
         this.tls = tls;
-        this.channelCredentials = createChannelCredentials(tls);
+        this.channelCredentials = tls == null ? InsecureChannelCredentials.create() : tls.createChannelCredentials();
         this.reconnectTask = TaskGuard.repeatTask(
                 eventLoops.getClientGroup(Lane.CONSENSUS),
                 Duration.ofMillis(RECONNECT_INTERVAL_MS),
@@ -74,7 +70,8 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
 
     /** Serves {@code services} until {@link #close}, and returns the port, which is a free one if port 0 was given. */
     public int startServer(InetSocketAddress bindAddress, List<BindableService> services) throws IOException {
-        NettyServerBuilder builder = NettyServerBuilder.forAddress(bindAddress, createServerCredentials(tls))
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(
+                        bindAddress, tls == null ? InsecureServerCredentials.create() : tls.createServerCredentials())
                 .bossEventLoopGroup(eventLoops.getClientGroup(Lane.CONSENSUS))
                 .workerEventLoopGroup(eventLoops.getServerGroup())
                 .channelFactory(() -> PeerPortGuard.createServerChannel(tls != null))
@@ -140,31 +137,6 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
                 .intercept(PeerVerifier.createHeaderWriter(identity, key.nodeId()))
                 .build();
         return new PeerConnection(channel);
-    }
-
-    private static ChannelCredentials createChannelCredentials(@Nullable TlsFiles tls) {
-        if (tls == null) {
-            return InsecureChannelCredentials.create();
-        }
-        try {
-            return TlsChannelCredentials.newBuilder()
-                    .trustManager(Credentials.createTrustManager(tls.authorityCertificate()))
-                    .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
-                    .build();
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot read the TLS files: " + e.getMessage(), e);
-        }
-    }
-
-    private static ServerCredentials createServerCredentials(@Nullable TlsFiles tls) throws IOException {
-        if (tls == null) {
-            return InsecureServerCredentials.create();
-        }
-        return TlsServerCredentials.newBuilder()
-                .trustManager(Credentials.createTrustManager(tls.authorityCertificate()))
-                .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
-                .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
-                .build();
     }
 
     private final class ResolvingChannel extends Channel {

@@ -9,12 +9,10 @@ import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.server.gateway.GatewayOptions.Limits;
 import com.dellwyn.skyline.server.security.Credentials;
-import com.dellwyn.skyline.server.security.TlsFiles;
+import com.linecorp.armeria.common.TlsKeyPair;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
-import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -88,6 +86,12 @@ class AccessControlTest {
             assertThat(connectWebSocket(createWebSocketBuilder().header("Origin", origin)))
                     .isEqualTo(403);
         }
+        assertThat(fetchStatusWithHost("localhost:443\r\nOrigin: https://localhost"))
+                .startsWith("HTTP/1.1 200");
+        assertThat(fetchStatusWithHost("localhost:80\r\nOrigin: http://localhost"))
+                .startsWith("HTTP/1.1 200");
+        assertThat(fetchStatusWithHost("localhost:443\r\nOrigin: http://localhost"))
+                .startsWith("HTTP/1.1 403");
         assertThat(fetchStatusWithHost("localhost:8080")).startsWith("HTTP/1.1 200");
         assertThat(fetchStatusWithHost("[::1]:8080")).startsWith("HTTP/1.1 200");
         assertThat(fetchStatusWithHost("localhost.example:8080")).startsWith("HTTP/1.1 403");
@@ -145,8 +149,8 @@ class AccessControlTest {
     @Test
     void servesOnlyTlsWhenConfigured(@TempDir Path directory) throws Exception {
         Credentials.create(directory, List.of());
-        TlsFiles tls = Credentials.getNodeTlsFiles(directory);
-        fixture = new GatewayFixture(new GatewayOptions(GatewayFixture.HOST, 0, tls, null, Limits.DEFAULT));
+        TlsKeyPair keyPair = Credentials.getGatewayTlsFiles(directory).readKeyPair();
+        fixture = new GatewayFixture(new GatewayOptions(GatewayFixture.HOST, 0, () -> keyPair, null, Limits.DEFAULT));
         ManagedChannel channel = Grpc.newChannelBuilderForAddress(
                         GatewayFixture.HOST,
                         fixture.gateway.getPort(),
@@ -177,9 +181,8 @@ class AccessControlTest {
     }
 
     private SkylineGrpc.SkylineBlockingStub createStub(String token) {
-        Metadata headers = new Metadata();
-        headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
-        return fixture.createBlockingStub().withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
+        fixture.token = token;
+        return fixture.createBlockingStub();
     }
 
     private WebSocket.Builder createWebSocketBuilder() {

@@ -15,11 +15,15 @@ import com.dellwyn.skyline.server.transport.Liveness;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import com.google.common.reflect.Reflection;
 import io.grpc.BindableService;
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.MetadataUtils;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -112,6 +116,9 @@ final class GatewayFixture implements AutoCloseable {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     final GatewayRole gateway;
 
+    /** The token of the stubs and watch clients that are created from now on. */
+    String token;
+
     volatile View view = new View(1, 0, List.of(0, 1));
 
     private final ScheduledExecutorService publisher = Executors.newSingleThreadScheduledExecutor();
@@ -193,11 +200,11 @@ final class GatewayFixture implements AutoCloseable {
     }
 
     SkylineGrpc.SkylineStub createAsyncStub() {
-        return SkylineGrpc.newStub(openChannel(gateway.getPort()));
+        return SkylineGrpc.newStub(openChannelWithToken());
     }
 
     SkylineGrpc.SkylineBlockingStub createBlockingStub() {
-        return SkylineGrpc.newBlockingStub(openChannel(gateway.getPort()));
+        return SkylineGrpc.newBlockingStub(openChannelWithToken());
     }
 
     URI createUri(String scheme, String path) {
@@ -234,6 +241,15 @@ final class GatewayFixture implements AutoCloseable {
                 .build();
         channels.add(channel);
         return channel;
+    }
+
+    private Channel openChannelWithToken() {
+        Metadata headers = new Metadata();
+        if (token != null) {
+            headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
+        }
+        return ClientInterceptors.intercept(
+                openChannel(gateway.getPort()), MetadataUtils.newAttachHeadersInterceptor(headers));
     }
 
     static Server startServer(BindableService coordinator) {

@@ -83,6 +83,7 @@ final class WatchClient {
             case WEB_SOCKET ->
                 webSocket = fixture.httpClient
                         .newWebSocketBuilder()
+                        .header("Authorization", "Bearer " + fixture.token)
                         .buildAsync(fixture.createUri("ws", "/v1/watch"), new TextListener())
                         .join();
             case GRPC -> fixture.createAsyncStub().watch(createObserver(this::onFrame));

@@ -39,7 +39,7 @@ final class NodeConfigTest {
         "own/client.pem own/client-key.pem, node.pem node-key.pem, has the subject 'CN=Skyline client'",
         "own/read.token, node-key.pem, cannot read the key",
         "own/read.token, node.pem, cannot read the key",
-        "own/read.token, ca.pem, cannot read the CA certificate"
+        "own/read.token, ca.pem, cannot read the certificate"
     })
     void refusesTlsFilesThatDoNotFitEachOther(String sources, String targets, String message, @TempDir Path directory)
             throws IOException {
@@ -51,9 +51,28 @@ final class NodeConfigTest {
             Files.write(securityDirectory.resolve(targetNames.next()), Files.readAllBytes(directory.resolve(source)));
         }
 
-        assertThatThrownBy(parseConfig("'security_dir': '%s'".formatted(securityDirectory))::checkSecurityFiles)
+        assertThatThrownBy(parseConfig("'security_dir': '%s'".formatted(securityDirectory))::loadSecurityDirectory)
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContainingAll("security_dir is", message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "'audience': 'a', 'jwks_file': 'f' | jwt.issuer is required",
+                "'issuer': 'i', 'jwks_file': 'f' | jwt.audience is required",
+                "'issuer': 'i', 'audience': 'a' | jwt.jwks_url or jwt.jwks_file is required",
+                "'issuer': 'i', 'audience': 'a', 'jwks_url': 'http://login.example/keys' | must be an https URL",
+                "'issuer': 'i', 'audience': 'a', 'jwks_url': 'http://localhost.example/keys' | must be an https URL",
+                "'issuer': 'i', 'audience': 'a', 'jwks_file': 'f', 'ca_file': 'c' | needs an https jwt.jwks_url",
+                "'issuer': 'i', 'audience': 'a', 'jwks_file': 'f', 'jwks_url': 'https://a.example' | oneof"
+            })
+    void refusesIncompleteOrUnsafeJwtSettings(String fields, String message) {
+        assertThatThrownBy(() -> parseConfig("'jwt': {%s}".formatted(fields)))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining(message);
     }
 
     @Test
@@ -80,11 +99,11 @@ final class NodeConfigTest {
     void namesAMissingSecurityFile(@TempDir Path directory) throws IOException {
         Credentials.create(directory, List.of());
         NodeConfig config = parseConfig("'security_dir': '%s'".formatted(directory));
-        assertThatCode(config::checkSecurityFiles).doesNotThrowAnyException();
+        assertThatCode(config::loadSecurityDirectory).doesNotThrowAnyException();
 
         Files.delete(directory.resolve("node-key.pem"));
 
-        assertThatThrownBy(config::checkSecurityFiles)
+        assertThatThrownBy(config::loadSecurityDirectory)
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContainingAll("security_dir", "node-key.pem is missing");
     }

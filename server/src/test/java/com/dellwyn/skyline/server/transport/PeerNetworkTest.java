@@ -7,9 +7,8 @@ import static org.awaitility.Awaitility.await;
 import com.dellwyn.skyline.server.launch.LoopbackPorts;
 import com.dellwyn.skyline.server.proto.HandshakeGrpc;
 import com.dellwyn.skyline.server.proto.IdentityRequest;
-import com.dellwyn.skyline.server.security.AccessLevel;
-import com.dellwyn.skyline.server.security.Caller;
 import com.dellwyn.skyline.server.security.Credentials;
+import com.dellwyn.skyline.server.security.PeerTls;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.google.common.io.Closer;
 import io.grpc.Grpc;
@@ -22,6 +21,7 @@ import io.grpc.health.v1.HealthGrpc;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
@@ -198,17 +198,53 @@ final class PeerNetworkTest {
     }
 
     @Test
-    void credentialsGrantOneLevelPerTokenAndAreNeverOverwritten() throws IOException {
-        Credentials.create(directory, List.of());
+    void gatewayCertificateIsNoMemberInEitherDirection() throws IOException {
+        Credentials.create(directory, List.of("a.example.com"));
+        TlsFiles nodeFiles = Credentials.getNodeTlsFiles(directory);
+        TlsFiles gatewayFiles = Credentials.getGatewayTlsFiles(directory);
 
-        for (AccessLevel level : AccessLevel.values()) {
-            String token = Files.readString(directory.resolve(level + ".token")).strip();
-            assertThat(Credentials.loadTokens(directory).verifyToken(token))
-                    .isEqualTo(new Caller("token:" + level, level.getScopes()));
-            assertThatThrownBy(() -> Credentials.loadTokens(directory).verifyToken(token + "x"))
-                    .hasMessageStartingWith("UNAUTHENTICATED");
+        try (PeerNetwork _ = startServer(nodeFiles)) {
+            assertThatThrownBy(() -> callNode(createNetwork("test", gatewayFiles), SERVER_ID))
+                    .hasMessageContaining("UNAVAILABLE");
         }
-        assertThatThrownBy(() -> Credentials.create(directory, List.of())).hasMessageContaining("is not empty");
+        startServer(gatewayFiles);
+        assertThatThrownBy(() -> callNode(createNetwork("test", nodeFiles), SERVER_ID))
+                .hasStackTraceContaining(TlsFiles.NODE_NAME);
+    }
+
+    @Test
+    void laterHandshakesUseANewIdentity() throws IOException {
+        Credentials.create(directory.resolve("old"), List.of());
+        Credentials.create(directory.resolve("new"), List.of());
+        TlsFiles oldFiles = Credentials.getNodeTlsFiles(directory.resolve("old"));
+        TlsFiles newFiles = Credentials.getNodeTlsFiles(directory.resolve("new"));
+        PeerTls tls = createTls(oldFiles);
+        PeerNetwork server = new PeerNetwork(PeerIdentity.createUnbound("test", SERVER_ID), _ -> address, tls);
+        networks.add(server);
+        serveHealth(server);
+        assertThat(callNode(createNetwork("test", oldFiles), SERVER_ID)).isEqualTo(ServingStatus.SERVING);
+        assertThat(callNode(server, SERVER_ID)).isEqualTo(ServingStatus.SERVING);
+
+        tls.setIdentity(PeerTls.Identity.readFiles(newFiles));
+
+        assertThat(callNode(createNetwork("test", newFiles), SERVER_ID)).isEqualTo(ServingStatus.SERVING);
+        assertThatThrownBy(() -> callNode(createNetwork("test", oldFiles), SERVER_ID))
+                .hasMessageContaining("UNAVAILABLE");
+        // Another lane has a connection of its own, on which the node is a client with the new identity.
+        assertThat(HealthGrpc.newBlockingStub(server.getChannel(SERVER_ID, PeerChannels.Lane.CONSENSUS))
+                        .check(HealthCheckRequest.getDefaultInstance())
+                        .getStatus())
+                .isEqualTo(ServingStatus.SERVING);
+    }
+
+    private static PeerTls createTls(TlsFiles files) {
+        try {
+            PeerTls tls = new PeerTls();
+            tls.setIdentity(PeerTls.Identity.readFiles(files));
+            return tls;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private PeerNetwork startServer(TlsFiles tls) throws IOException {
@@ -230,7 +266,8 @@ final class PeerNetworkTest {
     }
 
     private PeerNetwork createNetwork(PeerIdentity identity, TlsFiles tls) {
-        networks.add(new PeerNetwork(identity, nodeId -> nodeId == UNKNOWN_ID ? null : address, tls));
+        networks.add(new PeerNetwork(
+                identity, nodeId -> nodeId == UNKNOWN_ID ? null : address, tls == null ? null : createTls(tls)));
         return networks.getLast();
     }
 

@@ -1,0 +1,61 @@
+package com.dellwyn.skyline.server.security;
+
+import com.linecorp.armeria.common.TlsKeyPair;
+import io.grpc.ChannelCredentials;
+import io.grpc.ServerCredentials;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.TlsServerCredentials;
+import io.grpc.util.AdvancedTlsX509KeyManager;
+import io.grpc.util.AdvancedTlsX509TrustManager;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+
+/** The mutual TLS of the peer port. A new identity applies to the handshakes that follow it. Thread-safe. */
+public final class PeerTls {
+    /** A node's certificate and key, and the authorities that it trusts. */
+    public record Identity(TlsKeyPair keyPair, List<X509Certificate> authorities) {
+        public static Identity readFiles(TlsFiles files) throws IOException {
+            return new Identity(files.readKeyPair(), Credentials.readCertificates(files.authorityCertificate()));
+        }
+    }
+
+    private final AdvancedTlsX509KeyManager keyManager = new AdvancedTlsX509KeyManager();
+    private final AdvancedTlsX509TrustManager trustManager;
+
+    public PeerTls() {
+        try {
+            trustManager = AdvancedTlsX509TrustManager.newBuilder().build();
+        } catch (CertificateException e) {
+            throw new IllegalStateException("This JDK cannot create a trust manager", e);
+        }
+    }
+
+    public void setIdentity(Identity identity) {
+        try {
+            trustManager.updateTrustCredentials(identity.authorities().toArray(X509Certificate[]::new));
+        } catch (IOException | GeneralSecurityException e) {
+            throw new IllegalArgumentException("cannot trust the authorities: " + e, e);
+        }
+        keyManager.updateIdentityCredentials(
+                identity.keyPair().certificateChain().toArray(X509Certificate[]::new),
+                identity.keyPair().privateKey());
+    }
+
+    public ChannelCredentials createChannelCredentials() {
+        return TlsChannelCredentials.newBuilder()
+                .trustManager(trustManager)
+                .keyManager(keyManager)
+                .build();
+    }
+
+    public ServerCredentials createServerCredentials() {
+        return TlsServerCredentials.newBuilder()
+                .trustManager(trustManager)
+                .keyManager(keyManager)
+                .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
+                .build();
+    }
+}
