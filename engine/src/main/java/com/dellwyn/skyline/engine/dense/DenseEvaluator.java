@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.dense.DenseQuery.Request;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.storage.TruckStore;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -42,9 +43,14 @@ public final class DenseEvaluator {
     /** Tasks are short, so that the other zones on the same threads wait little even while this one lags. */
     private static final int TRUCKS_PER_TASK = 512;
 
-    /** Receives a changed entry of an answer. A probability of 0 is a removal. */
+    /** Receives an entry of an answer. */
     public interface EntryConsumer {
         void accept(int slot, double probability);
+    }
+
+    /** Receives a changed entry of an answer, and its last sent probability. An absent entry has the probability 0. */
+    public interface ChangeConsumer {
+        void accept(int slot, double previousProbability, double probability);
     }
 
     private final TruckIndex index;
@@ -191,7 +197,7 @@ public final class DenseEvaluator {
     }
 
     /** Passes the changed entries of {@code query} to {@code consumer}. Calls for different queries may be concurrent. */
-    public void drainResults(DenseQuery query, EntryConsumer consumer) {
+    public void drainResults(DenseQuery query, ChangeConsumer consumer) {
         int first = results.getOffset(query.handle);
         int end = results.getOffset(query.handle + 1);
         Int2DoubleOpenHashMap sent = query.members;
@@ -212,14 +218,14 @@ public final class DenseEvaluator {
                     : query.request.includesDetails() && isRecordChanged.get(slot);
             boolean isSent = isChange(previous, probability) || (resends && probability > 0);
             if (isSent) {
-                consumer.accept(slot, probability);
+                consumer.accept(slot, previous, probability);
             }
             if (probability > 0 && (isSent || isReplaced)) {
                 members.put(slot, isSent ? probability : previous);
             }
         }
         if (isReplaced && sent != null) {
-            sent.keySet().forEach(slot -> consumer.accept(slot, 0));
+            Int2DoubleMaps.fastForEach(sent, entry -> consumer.accept(entry.getIntKey(), entry.getDoubleValue(), 0));
         }
         query.members = members.isEmpty() ? null : members;
         query.isReplaced = false;

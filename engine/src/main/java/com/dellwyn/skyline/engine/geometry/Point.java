@@ -4,6 +4,7 @@ package com.dellwyn.skyline.engine.geometry;
 public record Point(int x, int y, int z) {
     public static final double EARTH_RADIUS_CM = 637_100_880;
     private static final double CM_PER_MILE = 160_934.4;
+    public static final double EARTH_RADIUS_MILES = EARTH_RADIUS_CM / CM_PER_MILE;
 
     public static Point fromE7(int latE7, int lonE7) {
         double lat = Math.toRadians(latE7 / 1e7);

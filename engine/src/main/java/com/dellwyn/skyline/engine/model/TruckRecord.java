@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.model;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -92,6 +93,21 @@ public final class TruckRecord {
     public static boolean hasSameId(byte[] left, byte[] right) {
         return Arrays.equals(
                 left, ID_OFFSET, ID_OFFSET + getIdLength(left), right, ID_OFFSET, ID_OFFSET + getIdLength(right));
+    }
+
+    /** Compares the ids as unsigned bytes of UTF-8. */
+    public static int compareIds(byte[] left, byte[] right) {
+        return Arrays.compareUnsigned(
+                left, ID_OFFSET, ID_OFFSET + getIdLength(left), right, ID_OFFSET, ID_OFFSET + getIdLength(right));
+    }
+
+    /** Returns a hash of the id that is the same in every process. */
+    public static int hashId(byte[] record) {
+        long hash = getIdLength(record);
+        for (int offset = ID_OFFSET; offset < ID_OFFSET + getIdLength(record); offset++) {
+            hash = HashCommon.mix(hash) + record[offset];
+        }
+        return (int) HashCommon.murmurHash3(hash);
     }
 
     /** Returns the equipment, or the empty string if the truck has none. */

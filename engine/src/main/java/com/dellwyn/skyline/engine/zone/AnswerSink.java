@@ -21,6 +21,20 @@ public interface AnswerSink {
         }
     }
 
+    /**
+     * Precedes each {@link #onChangesComplete} of a window. {@code totalCount} is the size of the whole answer, and
+     * {@code digest} is a hash of the set of the window's ids.
+     */
+    default void onWindowSummary(int totalCount, int digest) {}
+
+    /**
+     * Begins the resumption of a window. Zones may disagree on its trucks within the tolerance of a probability, so this returns
+     * whether the held window has {@code digest}. If not, the sink discards that window, and all members follow.
+     */
+    default boolean tryResumeWindow(int digest) {
+        throw new UnsupportedOperationException("this sink holds no window");
+    }
+
     /** Ends the changes of an opening or a move, or of a cut that had some. */
     void onChangesComplete();
 }

@@ -25,7 +25,7 @@ final class AnswerTracker {
 
     private final Evaluator evaluator;
     private final QuerySet queries;
-    private final ChangeLog changes;
+    private final BatchChanges changes;
     private final DirtyPairs dirty;
     private final TileBlock tilesBefore = new TileBlock();
     private final TileBlock tilesAfter = new TileBlock();
@@ -50,7 +50,7 @@ final class AnswerTracker {
     private final double[] valuesBefore = new double[WIDTH];
     private final double[] valuesAfter = new double[WIDTH];
 
-    AnswerTracker(Evaluator evaluator, QuerySet queries, ChangeLog changes, DirtyPairs dirty) {
+    AnswerTracker(Evaluator evaluator, QuerySet queries, BatchChanges changes, DirtyPairs dirty) {
         this.evaluator = evaluator;
         this.queries = queries;
         this.changes = changes;
@@ -169,7 +169,10 @@ final class AnswerTracker {
         }
         int bothCertain = bothPruned >>> WIDTH & ~(verdictsBefore | verdictsAfter);
         // A member that stays certain is still sent to the queries that depend on its record.
-        int unsettled = lanes & ~(bothPruned | (bothCertain & (isTruckChanged ? ~tree.specialLanes[block] : -1)));
+        int unsettled = lanes
+                & ~(bothPruned
+                        | (bothCertain
+                                & (isTruckChanged ? ~(tree.specialLanes[block] | tree.windowLanes[block]) : -1)));
         int decided = (verdictsBefore | verdictsBefore >>> WIDTH) & (verdictsAfter | verdictsAfter >>> WIDTH);
         int deferred = unsettled & ~decided & tree.innerLanes[block];
         for (int rest = unsettled & ~deferred; rest != 0; rest &= rest - 1) {
@@ -207,8 +210,14 @@ final class AnswerTracker {
         int firstPlain = tree.firstQueries[tile];
         while (firstPlain < tree.endQueries[tile]) {
             int endPlain = Math.min(tree.nextSpecialQueries[firstPlain], tree.endQueries[tile]);
-            if (verdictBefore != verdictAfter && firstPlain < endPlain) {
-                changes.addChanges(firstPlain, endPlain, reportedOwner, verdictAfter == Verdict.CERTAIN ? 1 : 0);
+            if (firstPlain < endPlain) {
+                changes.addCertain(
+                        tree,
+                        firstPlain,
+                        endPlain,
+                        reportedOwner,
+                        verdictBefore == Verdict.CERTAIN,
+                        verdictAfter == Verdict.CERTAIN);
             }
             if (endPlain < tree.endQueries[tile]) {
                 compareSpecial(tree, endPlain, verdictBefore, verdictAfter);
@@ -241,10 +250,11 @@ final class AnswerTracker {
         for (int position = 0; position < pendingQueries.size(); position++) {
             int index = pendingQueries.getInt(position) / WIDTH;
             int lane = pendingQueries.getInt(position) % WIDTH;
-            double cutoff = tree.queries[index].cutoff;
-            double valueAfter = valuesAfter[lane] < cutoff ? 0 : valuesAfter[lane];
-            if (Evaluator.isChange(valuesBefore[lane] < cutoff ? 0 : valuesBefore[lane], valueAfter, false)) {
-                changes.addChange(tree.queries[index], reportedOwner, valueAfter);
+            Query query = tree.queries[index];
+            double valueBefore = valuesBefore[lane] < query.cutoff ? 0 : valuesBefore[lane];
+            double valueAfter = valuesAfter[lane] < query.cutoff ? 0 : valuesAfter[lane];
+            if (Evaluator.isChange(valueBefore, valueAfter, isTruckChanged && query.prefix != null)) {
+                changes.addChange(query, reportedOwner, valueBefore, valueAfter);
             }
         }
         evaluator.pickups.clear();
@@ -259,7 +269,7 @@ final class AnswerTracker {
         double valueAfter = evaluator.evaluate(owner, false, after, verdictAfter, parameters);
         boolean resends = isTruckChanged && parameters.includesDetails();
         if (Evaluator.isChange(valueBefore, valueAfter, resends)) {
-            changes.addChange(tree.queries[index], reportedOwner, valueAfter);
+            changes.addChange(tree.queries[index], reportedOwner, valueBefore, valueAfter);
         }
     }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects what one worker's share of a batch means for a zone: changed answers, dirty pairs and verdicts. */
 final class BatchObserver implements CertifiedFleet.Listener {
-    final ChangeLog changes = new ChangeLog();
+    final BatchChanges changes = new BatchChanges();
     final AnswerTracker tracker;
 
     private final ZoneTrucks trucks;

@@ -63,7 +63,9 @@ final class ChangeFanOut {
         Arrays.setAll(sinks, offset -> queries[firstQuery + offset].sink);
         List<SharedNode> ancestors = new ArrayList<>();
         for (int index = firstQuery; index < endQuery; index++) {
-            sendToQuery(index, sinks[index - firstQuery], writer, ancestors);
+            if (queries[index].prefix == null) {
+                sendToQuery(index, sinks[index - firstQuery], writer, ancestors);
+            }
         }
     }
 
@@ -85,7 +87,7 @@ final class ChangeFanOut {
         if (dense.getResultCount() > 0) {
             dense.drainResults(
                     queries[index],
-                    (slot, value) -> writer.addChange(
+                    (slot, _, value) -> writer.addChange(
                             sink, includesDetails, slot, trucks.copyId(slot), queries[index].toSentValue(value)));
         }
         if (unsharedLevels == 0 && ancestors.isEmpty() && !writer.hasChanges()) {

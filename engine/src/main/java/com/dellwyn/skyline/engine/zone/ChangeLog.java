@@ -4,7 +4,6 @@ import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
 
 /**
  * Collects one worker's changed entries of a cut, which arise truck by truck and are sent query by query. An <em>entry</em>
@@ -33,7 +32,11 @@ final class ChangeLog {
 
     /** Returns the heap usage of the changes once they are encoded, with one truck per group. */
     long countBytes() {
-        return changeCount * BYTES_PER_CHANGE + (long) ranges.elements().length * Integer.BYTES;
+        return changeCount * BYTES_PER_CHANGE + countRangeBytes();
+    }
+
+    long countRangeBytes() {
+        return (long) ranges.elements().length * Integer.BYTES;
     }
 
     /** Returns what the other trucks of the groups add to {@link #countBytes}. */
@@ -44,10 +47,6 @@ final class ChangeLog {
             count += Math.max(0L, truckCount - 1L) * (ranges.getInt(offset + 2) - ranges.getInt(offset + 1));
         }
         return count * BYTES_PER_CHANGE;
-    }
-
-    void addChange(Query query, int owner, double value) {
-        addChanges(query.treeIndex, query.treeIndex + 1, owner, query.toSentValue(value));
     }
 
     /** Adds one change to each query with an index in [firstQuery, endQuery). */
@@ -65,19 +64,12 @@ final class ChangeLog {
         ranges.add(endQuery);
     }
 
-    /** Sends and clears the changes of all {@code logs} and the results of {@code dense}. Must precede the publication of the trucks and the owners. */
-    static void sendChanges(
-            List<ChangeLog> logs,
-            DenseDelegate dense,
-            TruckOwners owners,
-            Query[] queries,
-            AnswerWriter writer,
-            Parallelism parallelism) {
-        ChangeLog log = logs.getFirst();
-        logs.subList(1, logs.size()).forEach(other -> other.moveTo(log));
-        ChangeFanOut fanOut = new ChangeFanOut(log, dense, owners, queries);
+    /** Sends and clears the changes and the results of {@code dense}, for the queries without a window. Must precede the publication of the trucks and the owners. */
+    void sendChanges(
+            DenseDelegate dense, TruckOwners owners, Query[] queries, AnswerWriter writer, Parallelism parallelism) {
+        ChangeFanOut fanOut = new ChangeFanOut(this, dense, owners, queries);
         int taskCount = Math.clamp(
-                log.changeCount / MIN_CHANGES_PER_TASK + dense.getResultCount() / MIN_DENSE_RESULTS_PER_TASK,
+                changeCount / MIN_CHANGES_PER_TASK + dense.getResultCount() / MIN_DENSE_RESULTS_PER_TASK,
                 1,
                 MAX_TASK_COUNT);
         parallelism.runAll(
@@ -86,7 +78,20 @@ final class ChangeLog {
                         queries.length * task / taskCount,
                         queries.length * (task + 1) / taskCount,
                         task == 0 ? writer : new AnswerWriter(owners.trucks)));
-        log.clear();
+        clear();
+    }
+
+    long getChangeCount() {
+        return changeCount;
+    }
+
+    int getEntryCount() {
+        return owners.size();
+    }
+
+    /** Call it for each entry in turn. */
+    void prefetchTruck(ZoneTrucks trucks, int entry, int byteCount) {
+        trucks.current.prefetch(prefetcher, owners, entry, byteCount);
     }
 
     int getOwner(int entry) {
@@ -105,7 +110,7 @@ final class ChangeLog {
     byte[][] copyIds(ZoneTrucks trucks) {
         byte[][] ids = new byte[owners.size()][];
         for (int entry = 0; entry < ids.length; entry++) {
-            trucks.current.prefetch(prefetcher, owners, entry, ZoneTrucks.ID_PREFETCH_BYTES);
+            prefetchTruck(trucks, entry, ZoneTrucks.ID_PREFETCH_BYTES);
             int owner = owners.getInt(entry);
             if (!TruckOwners.isGroup(owner)) {
                 ids[entry] = entry > 0 && owner == owners.getInt(entry - 1) ? ids[entry - 1] : trucks.copyId(owner);
@@ -114,7 +119,7 @@ final class ChangeLog {
         return ids;
     }
 
-    private void moveTo(ChangeLog target) {
+    void moveTo(ChangeLog target) {
         for (int offset = 0; offset < ranges.size(); offset += RANGE_SIZE) {
             int entry = ranges.getInt(offset);
             target.addChanges(
@@ -126,7 +131,7 @@ final class ChangeLog {
         clear();
     }
 
-    private void clear() {
+    void clear() {
         changeCount = 0;
         owners.clear();
         values.clear();

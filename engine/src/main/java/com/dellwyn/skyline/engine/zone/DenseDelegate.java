@@ -198,7 +198,7 @@ final class DenseDelegate {
     }
 
     /** Calls for different queries may be concurrent. */
-    void drainResults(Query query, DenseEvaluator.EntryConsumer consumer) {
+    void drainResults(Query query, DenseEvaluator.ChangeConsumer consumer) {
         evaluator.drainResults(Objects.requireNonNull(query.dense), consumer);
     }
 

@@ -4,10 +4,13 @@ import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertificateStore;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Verdict;
+import com.dellwyn.skyline.engine.dense.DenseEvaluator;
+import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Box;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
+import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
@@ -23,6 +26,11 @@ final class PickupScanner {
 
     /** A tile leaves about one truck in this many undecided. */
     private static final int LIMITED_SCAN_DIVISOR = 16;
+
+    /** Receives an owner with its criteria, the ball around its cloud, and its probability. */
+    interface OwnerVisitor {
+        void visitOwner(int owner, long criteria, Ball ball, double value);
+    }
 
     private final CertificateStore certificates;
     private final CertifiedFleet fleet;
@@ -97,24 +105,71 @@ final class PickupScanner {
 
     /** Sends only the stored part of a new query's answer, under the conditions of {@link #sendDifference}. */
     void sendStoredAnswer(Query query) {
-        slots.clear();
-        verdictMap.collectUndecidedAmong(
-                fleet.maskInsufficient(), query.parameters.pickup().toDirection(), slots);
-        separateStoredParts();
+        selectStoredParts(query);
         sendStoredDifference(query.parameters, query);
         completeChanges(query);
     }
 
+    /** Evaluates the stored and the dense part of a window's answer, under the conditions of {@link #sendDifference}. */
+    void updateStoredMembers(Query query) {
+        selectStoredParts(query);
+        sendStoredDifference(query.parameters, query);
+        dense.drainResults(query, (_, _, _) -> {});
+    }
+
+    /** Visits the tracked owners of the stored and the dense part of an open query's answer. */
+    void visitStoredMembers(Query query, DenseEvaluator.EntryConsumer visitor) {
+        Int2DoubleMaps.fastForEach(
+                query.storedValues, entry -> visitor.accept(entry.getIntKey(), entry.getDoubleValue()));
+        Objects.requireNonNull(query.dense).visitMembers(visitor);
+    }
+
+    /** Visits at least the other tracked owners. The certain ones come first, and their records are not read. */
+    void visitCertifiedMembers(Query query, OwnerVisitor visitor) {
+        QueryParameters parameters = query.parameters;
+        selectChangingSlots(null, parameters);
+        TruckTable table = fleet.getTrucks();
+        int evaluatedCount = 0;
+        for (int position = 0; position < slots.size(); position++) {
+            int part = slots.getInt(position);
+            int ordinal = verdicts.getInt(2 * position + 1);
+            if (query.isPlain && Verdict.fromOrdinal(ordinal) == Verdict.CERTAIN) {
+                visitor.visitOwner(parts.getOwner(part), table.getCriteria(part), table.getBall(part), 1);
+            } else {
+                slots.set(evaluatedCount, part);
+                verdicts.set(evaluatedCount++, ordinal);
+            }
+        }
+        slots.size(evaluatedCount);
+        selectOwners(slots);
+        for (int position = 0; position < slots.size(); position++) {
+            trucks.current.prefetch(prefetcher, selectedOwners, position, ZoneTrucks.TRUCK_PREFETCH_BYTES);
+            int part = slots.getInt(position);
+            int owner = selectedOwners.getInt(position);
+            Verdict verdict = Verdict.fromOrdinal(verdicts.getInt(position));
+            if (verdict == Verdict.UNDECIDED) {
+                certificates.load(part, certificate);
+            }
+            double value = evaluator.evaluate(owner, false, certificate, verdict, parameters);
+            visitor.visitOwner(owner, table.getCriteria(part), table.getBall(part), value);
+        }
+    }
+
+    private void selectStoredParts(Query query) {
+        slots.clear();
+        verdictMap.collectUndecidedAmong(
+                fleet.maskInsufficient(), query.parameters.pickup().toDirection(), slots);
+        separateStoredParts();
+    }
+
     /** Sends the stored and the dense part of an open query's answer as they are. */
     void resendStoredValues(Query query) {
-        Int2DoubleMaps.fastForEach(
-                query.storedValues, entry -> sendChange(query, entry.getIntKey(), entry.getDoubleValue()));
-        Objects.requireNonNull(query.dense).visitMembers((slot, value) -> sendChange(query, slot, value));
+        visitStoredMembers(query, (owner, value) -> sendChange(query, owner, value));
         query.sink.onChangesComplete();
     }
 
     private void completeChanges(Query query) {
-        dense.drainResults(query, (slot, value) -> sendChange(query, slot, value));
+        dense.drainResults(query, (slot, _, value) -> sendChange(query, slot, value));
         query.sink.onChangesComplete();
     }
 
@@ -147,7 +202,9 @@ final class PickupScanner {
                 if (StoredAnswers.isChange(query.storedValues.get(owner), value)
                         || (value > 0 && requiresResend(origin, query.parameters, value))) {
                     query.storeValue(owner, value);
-                    sendChange(query, owner, value);
+                    if (query.prefix == null) {
+                        sendChange(query, owner, value);
+                    }
                 }
             }
         }

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.dense.DenseQuery;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A standing query of a {@link Zone}. Most of its answer is not stored: it follows from the certificates. */
@@ -18,6 +19,9 @@ public final class Query {
     /** Changed only by {@link #replaceWatch}. */
     final Int2ObjectOpenHashMap<Watch> watchesByPart = new Int2ObjectOpenHashMap<>(0);
 
+    /** Null unless the query has a window, which no move changes. */
+    final @Nullable AnswerPrefix prefix;
+
     private long watchBytes;
 
     /** Null while the query is not open. */
@@ -31,7 +35,10 @@ public final class Query {
     double y;
     double z;
     boolean isPlain;
+
+    /** False for a window, whose records {@link WindowUpdater} sends. */
     boolean includesDetails;
+
     double cutoff;
 
     /** The position in the zone's list of queries, or -1 while it is not in that list. */
@@ -42,13 +49,20 @@ public final class Query {
 
     public Query(QueryParameters parameters, AnswerSink sink) {
         this.sink = sink;
+        prefix = parameters.window() == null ? null : new AnswerPrefix(parameters);
         this.parameters = parameters;
         setParameters(parameters);
     }
 
-    /** Returns the heap usage of the stored values and the watches. */
+    /** Returns the heap usage of the stored values, the watches and the prefix. */
     long countBytes() {
-        return (long) storedValues.size() * BYTES_PER_STORED_VALUE + watchBytes;
+        return (long) storedValues.size() * BYTES_PER_STORED_VALUE
+                + watchBytes
+                + (prefix == null ? 0 : prefix.countBytes());
+    }
+
+    AnswerPrefix getPrefix() {
+        return Objects.requireNonNull(prefix);
     }
 
     /** Sets or removes the watch of {@code part}, and returns the previous one. */
@@ -68,13 +82,9 @@ public final class Query {
         return value >= cutoff + QueryParameters.TRACKING_MARGIN ? value : 0;
     }
 
-    /** A {@code value} of 0 removes the entry. */
-    void storeValue(int owner, double value) {
-        if (value > 0) {
-            storedValues.put(owner, value);
-        } else {
-            storedValues.remove(owner);
-        }
+    /** Returns the previous value. A value of 0 stands for no entry. */
+    double storeValue(int owner, double value) {
+        return value > 0 ? storedValues.put(owner, value) : storedValues.remove(owner);
     }
 
     Direction getDirection() {
@@ -82,13 +92,16 @@ public final class Query {
     }
 
     void setParameters(QueryParameters newParameters) {
+        if ((newParameters.window() == null) != (prefix == null)) {
+            throw new IllegalArgumentException("a move cannot add or remove a window: " + newParameters);
+        }
         parameters = newParameters;
         Direction direction = newParameters.pickup().toDirection();
         x = direction.x();
         y = direction.y();
         z = direction.z();
         isPlain = newParameters.isPlain();
-        includesDetails = newParameters.includesDetails();
+        includesDetails = newParameters.includesDetails() && prefix == null;
         cutoff = newParameters.getCutoff();
     }
 }

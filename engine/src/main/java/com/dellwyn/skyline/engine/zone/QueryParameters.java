@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a query asks for.
@@ -11,9 +12,15 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
  * @param worstCriteria members are no worse than this; {@link Criteria#WORST} for no limit
  * @param maxSquaredChord only fixes within this count toward a probability; {@link Long#MAX_VALUE} for no limit
  * @param includesDetails whether a member is sent again when its record or the pickup changes
+ * @param window the part of the answer that is sent, or null for all; it requires {@code includesDetails}
  */
 public record QueryParameters(
-        Point pickup, double threshold, long worstCriteria, long maxSquaredChord, boolean includesDetails) {
+        Point pickup,
+        double threshold,
+        long worstCriteria,
+        long maxSquaredChord,
+        boolean includesDetails,
+        @Nullable Window window) {
     /** Half of the tolerance of 1e-9, so that rounding can neither drop an exact tie nor admit a truck below it. */
     private static final double THRESHOLD_TOLERANCE = 5e-10;
 
@@ -23,6 +30,11 @@ public record QueryParameters(
      * removals.
      */
     static final double TRACKING_MARGIN = 3e-10;
+
+    public QueryParameters(
+            Point pickup, double threshold, long worstCriteria, long maxSquaredChord, boolean includesDetails) {
+        this(pickup, threshold, worstCriteria, maxSquaredChord, includesDetails, null);
+    }
 
     /** Returns the lowest probability of a tracked truck. */
     double getCutoff() {
@@ -38,9 +50,9 @@ public record QueryParameters(
         return probability > 0 && probability < getCutoff() + 2 * TRACKING_MARGIN;
     }
 
-    /** Returns whether an unbeaten truck is a member whose entry never changes, whatever its record. */
+    /** Returns whether an unbeaten truck is a member whatever its record, and ranges of queries can share its changes. */
     boolean isPlain() {
-        return !includesDetails && !hasLimits();
+        return (!includesDetails || window != null) && !hasLimits();
     }
 
     boolean admitsCriteria(byte[] truck) {

@@ -32,6 +32,7 @@ final class StoredAnswers {
     final List<ProofEvaluator> evaluators;
 
     private final Parallelism parallelism;
+    private final ZoneTrucks trucks;
     private final DirtyPairs dirty = new DirtyPairs();
 
     StoredAnswers(
@@ -42,6 +43,7 @@ final class StoredAnswers {
             WorkMeter meter,
             Parallelism parallelism) {
         this.parallelism = parallelism;
+        trucks = owners.trucks;
         watches = new WatchTable(fleet);
         evaluators = Stream.generate(() -> new ProofEvaluator(fleet, owners, parts, limits, meter))
                 .limit(CertifiedFleet.MAX_WORKER_COUNT)
@@ -58,7 +60,7 @@ final class StoredAnswers {
     }
 
     /** Evaluates the dirty pairs, after the fleet's batch. {@code waveListener} runs between bounded shares of them. */
-    void updateValues(Query[] queries, ChangeLog log, Runnable waveListener) {
+    void updateValues(Query[] queries, BatchChanges log, Runnable waveListener) {
         int[] starts = dirty.groupByOwner();
         int share = parallelism.sharesSmallBatches() ? MIN_PAIRS_PER_WORKER / 8 : MIN_PAIRS_PER_WORKER;
         int workerCount = Math.clamp(dirty.getPairCount() / share, 1, evaluators.size());
@@ -104,16 +106,18 @@ final class StoredAnswers {
         for (int index = 0; index < dirtyQueries.size(); index++) {
             Query query = dirtyQueries.get(index);
             double value = values.getDouble(index);
-            if (isChange(query.storedValues.get(owner), value)) {
+            // The rank of a member in a window depends on its record.
+            if (isChange(query.storedValues.get(owner), value)
+                    || (query.prefix != null && value > 0 && !TruckOwners.isGroup(owner) && trucks.isChanged(owner))) {
                 changes.add(new Change(query, owner, value));
             }
         }
     }
 
-    private static void applyChanges(List<Change> changes, ChangeLog log) {
+    private static void applyChanges(List<Change> changes, BatchChanges log) {
         for (Change change : changes) {
-            change.query().storeValue(change.owner(), change.value());
-            log.addChange(change.query(), change.owner(), change.value());
+            double previous = change.query().storeValue(change.owner(), change.value());
+            log.addChange(change.query(), change.owner(), previous, change.value());
         }
         changes.clear();
     }

@@ -20,6 +20,7 @@ final class TileTree {
 
     final Query[] queries;
     final Query[] detailedQueries;
+    final Query[] windowQueries;
 
     /** The blocks, in the layout of {@link TileBlock}. */
     float[] balls = new float[FLOAT_COUNT];
@@ -30,14 +31,18 @@ final class TileTree {
     int[] firstQueries = new int[WIDTH];
     int[] endQueries = new int[WIDTH];
 
-    /** By block, the lanes in use, those with children, and those with a query that is not plain. */
+    /** By block, the lanes in use, those with children, those with a query that is not plain, and those with a window. */
     int[] usedLanes = new int[1];
 
     int[] innerLanes = new int[1];
     int[] specialLanes = new int[1];
+    int[] windowLanes = new int[1];
 
     /** By query index, the first index from there on whose query is not plain, or the number of queries. */
     final int[] nextSpecialQueries;
+
+    /** By query index, the number of windows from there on. */
+    private final int[] laterWindowCounts;
 
     /** By query index, the tile that holds only that query's pickup. */
     private final int[] leafTiles;
@@ -49,6 +54,7 @@ final class TileTree {
     private final double[][] coordinates;
     private final long[] keys;
     private final boolean[] isPlainUnordered;
+    private final boolean[] isWindowUnordered;
     private final double[] middle = new double[3];
     private int blockCount = 1;
 
@@ -57,24 +63,30 @@ final class TileTree {
         coordinates = new double[3][queryCount];
         keys = new long[queryCount];
         isPlainUnordered = new boolean[queryCount];
+        isWindowUnordered = new boolean[queryCount];
         for (int index = 0; index < queryCount; index++) {
             Query query = unordered.get(index);
             coordinates[0][index] = query.x;
             coordinates[1][index] = query.y;
             coordinates[2][index] = query.z;
             isPlainUnordered[index] = query.isPlain;
+            isWindowUnordered[index] = query.prefix != null;
             keys[index] = index;
         }
         fillBlock(0, 0, queryCount);
         queries = new Query[queryCount];
         nextSpecialQueries = new int[queryCount];
+        laterWindowCounts = new int[queryCount + 1];
         leafTiles = new int[queryCount];
         for (int index = queryCount - 1, nextSpecial = queryCount; index >= 0; index--) {
             queries[index] = unordered.get((int) keys[index]);
             queries[index].treeIndex = index;
             nextSpecial = isPlainUnordered[(int) keys[index]] ? nextSpecial : index;
             nextSpecialQueries[index] = nextSpecial;
+            laterWindowCounts[index] = laterWindowCounts[index + 1] + (isWindowUnordered[(int) keys[index]] ? 1 : 0);
         }
+        windowQueries =
+                Arrays.stream(queries).filter(query -> query.prefix != null).toArray(Query[]::new);
         detailedQueries =
                 Arrays.stream(queries).filter(query -> query.includesDetails).toArray(Query[]::new);
         for (int tile = 0; tile < blockCount * WIDTH; tile++) {
@@ -82,6 +94,11 @@ final class TileTree {
                 leafTiles[index] = tile;
             }
         }
+    }
+
+    /** Returns how many of the queries with an index in [firstQuery, endQuery) have a window. */
+    int countWindows(int firstQuery, int endQuery) {
+        return laterWindowCounts[firstQuery] - laterWindowCounts[endQuery];
     }
 
     /** Follows a query that was added, moved or removed, and returns false if that needs a new tree. */
@@ -184,6 +201,7 @@ final class TileTree {
             radius = Math.max(
                     radius, centre.computeChord(coordinates[0][query], coordinates[1][query], coordinates[2][query]));
             specialLanes[block] |= isPlainUnordered[query] ? 0 : 1 << lane;
+            windowLanes[block] |= isWindowUnordered[query] ? 1 << lane : 0;
         }
         TileBlock.writeTile(balls, block * WIDTH + lane, centre, radius);
         firstQueries[block * WIDTH + lane] = from;
@@ -208,6 +226,7 @@ final class TileTree {
             usedLanes = Arrays.copyOf(usedLanes, capacity);
             innerLanes = Arrays.copyOf(innerLanes, capacity);
             specialLanes = Arrays.copyOf(specialLanes, capacity);
+            windowLanes = Arrays.copyOf(windowLanes, capacity);
         }
         return blockCount++;
     }

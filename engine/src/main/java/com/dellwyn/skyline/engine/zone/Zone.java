@@ -222,6 +222,11 @@ public final class Zone {
         return obtainEvaluator().getDenseWork();
     }
 
+    /** See {@link ZoneEvaluator#countWindowRefills}. */
+    public long countWindowRefills() {
+        return obtainEvaluator().countWindowRefills();
+    }
+
     /** Returns how many dominance-change events have changed a certificate. */
     public long countEvents() {
         return obtainEvaluator().countEvents();

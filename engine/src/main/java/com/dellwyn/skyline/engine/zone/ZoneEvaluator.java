@@ -9,10 +9,10 @@ import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.storage.BlockStore;
+import it.unimi.dsi.fastutil.ints.IntIntBiConsumer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +41,7 @@ public final class ZoneEvaluator {
     private final StoredAnswers stored;
     private final DenseDelegate dense;
     private final List<PickupScanner> scanners;
+    private final List<WindowUpdater> windowUpdaters;
     private final List<BatchObserver> observers;
     private final AnswerWriter writer;
     private final Certificate view = new Certificate();
@@ -86,6 +87,9 @@ public final class ZoneEvaluator {
         scanners = stored.evaluators.stream()
                 .map(proofs -> new PickupScanner(partFleet, owners, parts, verdictMap, proofs, dense, meter))
                 .toList();
+        windowUpdaters = scanners.stream()
+                .map(scanner -> new WindowUpdater(owners, scanner, dense))
+                .toList();
     }
 
     /** Sets the candidate in {@code slot}, or removes it if {@code truck} is null. Within a batch, a slot has one id. */
@@ -97,22 +101,26 @@ public final class ZoneEvaluator {
     public void updateAnswers() {
         openingCount = 0;
         TileTree tree = queries.getTree();
-        List<ChangeLog> logs =
-                observers.stream().map(observer -> observer.changes).toList();
+        BatchChanges changes = observers.getFirst().changes;
         owners.regroupTrucks();
         owners.departures.forEach(member -> reportDeparture(member, tree));
         parts.updateParts();
         dense.reassignTrucks(tree.queries);
         partFleet.recertify(observers, verdictMap.startBatch() || !usesEvents);
         observers.forEach(BatchObserver::flush);
-        stored.updateValues(tree.queries, logs.getFirst(), () -> checkQueryMemory(0));
+        stored.updateValues(tree.queries, changes, () -> checkQueryMemory(0));
         dense.applyChanges();
         owners.arrivals.forEach(member -> reportMemberships(member, tree, false));
         resendDetails(tree);
-        checkQueryMemory(
-                logs.stream().mapToLong(log -> log.countGroupBytes(owners)).sum()
-                        + (long) dense.getResultCount() * ChangeLog.BYTES_PER_CHANGE);
-        ChangeLog.sendChanges(logs, dense, owners, tree.queries, writer, parallelism);
+        checkQueryMemory(observers.stream()
+                        .mapToLong(observer -> observer.changes.answers.countGroupBytes(owners))
+                        .sum()
+                + (long) dense.getResultCount() * ChangeLog.BYTES_PER_CHANGE);
+        observers.subList(1, observers.size()).forEach(observer -> observer.changes.moveTo(changes));
+        changes.answers.sendChanges(dense, owners, tree.queries, writer, parallelism);
+        if (tree.windowQueries.length > 0) {
+            WindowFanOut.updateWindows(changes, owners, tree, windowUpdaters, parallelism);
+        }
         view.releaseView();
         parts.freeVacatedParts();
         owners.publishOwners();
@@ -145,27 +153,43 @@ public final class ZoneEvaluator {
 
     /** Sends the whole answers. If that delegates trucks, the open queries get those again. */
     public void openQueries(List<Query> newQueries) {
-        addQueries(newQueries, (scanner, query) -> scanner.sendDifference(null, query));
+        addQueries(newQueries, (query, worker) -> sendDifference(null, query, worker));
     }
 
     /**
      * Sends again only the members with stored values, to clients that hold the current answers. A query may be new or
-     * open. An open one needs no scan.
+     * open. Only a new one with a window needs a scan.
      */
     public void resumeQueries(List<Query> resumedQueries) {
         requireDistinct(resumedQueries);
         List<Query> newQueries = new ArrayList<>();
         for (Query query : resumedQueries) {
-            if (query.isOpen()) {
+            if (!query.isOpen()) {
+                newQueries.add(query);
+            } else if (query.prefix == null) {
                 scanners.getFirst().resendStoredValues(query);
             } else {
-                newQueries.add(query);
+                windowUpdaters.getFirst().resumeWindow(query, false);
             }
         }
-        addQueries(newQueries, PickupScanner::sendStoredAnswer);
+        addQueries(newQueries, (query, worker) -> {
+            if (query.prefix == null) {
+                scanners.get(worker).sendStoredAnswer(query);
+            } else {
+                windowUpdaters.get(worker).resumeWindow(query, true);
+            }
+        });
     }
 
-    private void addQueries(List<Query> newQueries, BiConsumer<PickupScanner, Query> firstAnswer) {
+    private void sendDifference(@Nullable QueryParameters previous, Query query, int worker) {
+        if (query.prefix == null) {
+            scanners.get(worker).sendDifference(previous, query);
+        } else {
+            windowUpdaters.get(worker).openWindow(query);
+        }
+    }
+
+    private void addQueries(List<Query> newQueries, ObjIntConsumer<Query> firstAnswer) {
         for (int first = 0; first < newQueries.size(); first += OPENINGS_PER_ROUND) {
             // Without a change of the trucks, a batch only delegates some of them, which may change their rounding.
             for (boolean isDue = openingCount >= OPENINGS_PER_ROUND; isDue && dense.hasCostlyTrucks(); ) {
@@ -177,7 +201,7 @@ public final class ZoneEvaluator {
             }
             openingCount += round.size();
             round.forEach(queries::addQuery);
-            scanQueries(round, (scanner, index) -> firstAnswer.accept(scanner, round.get(index)));
+            scanQueries(round, (index, worker) -> firstAnswer.accept(round.get(index), worker));
         }
     }
 
@@ -204,17 +228,17 @@ public final class ZoneEvaluator {
             queries.addQuery(move.query());
         }
         scanQueries(
-                movedQueries, (scanner, index) -> scanner.sendDifference(origins.get(index), movedQueries.get(index)));
+                movedQueries, (index, worker) -> sendDifference(origins.get(index), movedQueries.get(index), worker));
     }
 
-    /** Runs {@code scan} for each index of {@code scannedQueries}, whose parameters are new. */
-    private void scanQueries(List<Query> scannedQueries, ObjIntConsumer<PickupScanner> scan) {
+    /** Runs {@code scan} for each index of {@code scannedQueries}, whose parameters are new, and the worker that has it. */
+    private void scanQueries(List<Query> scannedQueries, IntIntBiConsumer scan) {
         queryBytes -= scannedQueries.stream().mapToLong(Query::countBytes).sum();
         dense.evaluateQueries(scannedQueries);
         int workerCount = Math.min(Math.ceilDiv(scannedQueries.size(), OPENINGS_PER_WORKER), scanners.size());
         parallelism.runAll(workerCount, worker -> {
             for (int index = worker; index < scannedQueries.size(); index += workerCount) {
-                scan.accept(scanners.get(worker), index);
+                scan.accept(index, worker);
             }
         });
         stored.flushProofs();
@@ -233,12 +257,21 @@ public final class ZoneEvaluator {
         dense.closeQuery(query);
         queryBytes -= query.countBytes();
         query.storedValues.clear();
+        if (query.prefix != null) {
+            query.prefix.reset(query.parameters);
+            query.prefix.digest = 0;
+        }
         checkMemory(0);
     }
 
     /** Returns how many trucks the dense evaluator has. */
     public int getDenseTruckCount() {
         return dense.getTruckCount();
+    }
+
+    /** Returns how often a window has used up its slack, and was filled again by a scan. */
+    public long countWindowRefills() {
+        return windowUpdaters.stream().mapToLong(WindowUpdater::getRefillCount).sum();
     }
 
     public DenseWork getDenseWork() {
@@ -281,7 +314,10 @@ public final class ZoneEvaluator {
         for (Query query : selectedQueries) {
             double value = query.storedValues.get(member.owner());
             if (value > 0) {
-                observers.getFirst().changes.addChange(query, member.slot(), isRemoval ? 0 : value);
+                observers
+                        .getFirst()
+                        .changes
+                        .addChange(query, member.slot(), isRemoval ? value : 0, isRemoval ? 0 : value);
             }
         }
     }

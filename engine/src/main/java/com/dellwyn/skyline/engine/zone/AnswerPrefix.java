@@ -1,0 +1,173 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.geometry.Point;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first members of an answer in the order of a {@link Window}: those up to the window's end, and some slack behind it.
+ * See journal/windows.md.
+ *
+ * <p>Invariant: the prefix holds exactly the members that do not follow its <em>bound</em>. So a change beyond the bound
+ * only changes the size of the answer, and the window is exact unless {@link #isTooShort}.
+ */
+final class AnswerPrefix {
+    private static final int FIXED_BYTES = 160;
+
+    // The columns of a row.
+    private static final int KEY = 0;
+    private static final int MILES = 1;
+    private static final int PROBABILITY = 2;
+    private static final int SLOT = 3;
+    private static final int ROW_SIZE = 4;
+
+    static final int SLACK = Integer.getInteger("slack", 12);
+
+    /** The size of the whole answer. */
+    int totalCount;
+
+    /** See {@link AnswerSink#onWindowSummary}. */
+    int digest;
+
+    private Window window;
+    private Point pickup;
+    private float pickupX;
+    private float pickupY;
+    private float pickupZ;
+    private double[] rows = DoubleArrays.EMPTY_ARRAY;
+    private int size;
+    private double boundKey;
+    private double boundMiles;
+
+    /** Null if there is no bound. */
+    private byte @Nullable [] boundId;
+
+    AnswerPrefix(QueryParameters parameters) {
+        reset(parameters);
+    }
+
+    /** Makes this the prefix of an empty answer. */
+    void reset(QueryParameters parameters) {
+        window = Objects.requireNonNull(parameters.window());
+        pickup = parameters.pickup();
+        Direction direction = pickup.toDirection();
+        pickupX = (float) direction.x();
+        pickupY = (float) direction.y();
+        pickupZ = (float) direction.z();
+        rows = rows.length > getMaxSize() * ROW_SIZE ? DoubleArrays.EMPTY_ARRAY : rows;
+        size = 0;
+        totalCount = 0;
+        boundKey = Double.POSITIVE_INFINITY;
+        boundId = null;
+    }
+
+    long countBytes() {
+        return FIXED_BYTES + (long) rows.length * Double.BYTES;
+    }
+
+    int getWindowStart() {
+        return window.offset();
+    }
+
+    /** The result is at most {@link #getWindowStart} if the window is empty. */
+    int getWindowEnd() {
+        return Math.min(size, window.getEnd());
+    }
+
+    int getSlot(int rank) {
+        return (int) rows[rank * ROW_SIZE + SLOT];
+    }
+
+    double getProbability(int rank) {
+        return rows[rank * ROW_SIZE + PROBABILITY];
+    }
+
+    boolean isTooShort() {
+        return size < Math.min(totalCount, window.getEnd());
+    }
+
+    /** Returns false only if a truck within {@code ball} follows the bound at any probability up to {@code probability}. */
+    boolean mayContain(long criteria, Ball ball, double probability) {
+        // A chord is no longer than its arc.
+        double miles =
+                (ball.computeChord(pickupX, pickupY, pickupZ) - ball.radius() - Ball.MARGIN) * Point.EARTH_RADIUS_MILES;
+        double key = window.computeKey(criteria, probability, miles);
+        return key < boundKey || (key == boundKey && miles <= boundMiles);
+    }
+
+    /** Adds a member that is not in the prefix, unless it follows the bound. {@link #sortMembers} must follow. */
+    void addMember(int slot, byte[] truck, double probability, ZoneTrucks trucks) {
+        double miles = Candidate.computeExpectedMiles(truck, pickup);
+        double key = window.computeKey(TruckRecord.getCriteria(truck), probability, miles);
+        int order = compareKeys(key, miles, boundKey, boundMiles);
+        if (order > 0 || (order == 0 && TruckRecord.compareIds(truck, Objects.requireNonNull(boundId)) > 0)) {
+            return;
+        }
+        int offset = size++ * ROW_SIZE;
+        if (offset == rows.length) {
+            rows = Arrays.copyOf(rows, Math.min(2 * size + 6, getMaxSize()) * ROW_SIZE);
+        }
+        rows[offset + KEY] = key;
+        rows[offset + MILES] = miles;
+        rows[offset + PROBABILITY] = probability;
+        rows[offset + SLOT] = slot;
+        if (size == getMaxSize()) {
+            sortMembers(trucks);
+            size -= getSlack();
+            boundKey = rows[(size - 1) * ROW_SIZE + KEY];
+            boundMiles = rows[(size - 1) * ROW_SIZE + MILES];
+            boundId = trucks.copyId(getSlot(size - 1));
+        }
+    }
+
+    void removeMembers(IntPredicate isRemoved) {
+        int keptCount = 0;
+        for (int rank = 0; rank < size; rank++) {
+            if (!isRemoved.test(getSlot(rank))) {
+                System.arraycopy(rows, rank * ROW_SIZE, rows, keptCount++ * ROW_SIZE, ROW_SIZE);
+            }
+        }
+        size = keptCount;
+    }
+
+    /** Takes linear time if few members are out of order. */
+    void sortMembers(ZoneTrucks trucks) {
+        it.unimi.dsi.fastutil.Arrays.mergeSort(
+                0, size, (left, right) -> compareRows(left, right, trucks), this::swapRows);
+    }
+
+    /** The number of members within a fixed bound varies by about its square root. */
+    private int getSlack() {
+        return SLACK + 2 * (int) Math.sqrt(window.getEnd());
+    }
+
+    private int getMaxSize() {
+        return window.getEnd() + 2 * getSlack();
+    }
+
+    private int compareRows(int left, int right, ZoneTrucks trucks) {
+        int order = compareKeys(
+                rows[left * ROW_SIZE + KEY],
+                rows[left * ROW_SIZE + MILES],
+                rows[right * ROW_SIZE + KEY],
+                rows[right * ROW_SIZE + MILES]);
+        return order != 0 ? order : TruckRecord.compareIds(trucks.copyId(getSlot(left)), trucks.copyId(getSlot(right)));
+    }
+
+    private static int compareKeys(double leftKey, double leftMiles, double rightKey, double rightMiles) {
+        return leftKey == rightKey ? Double.compare(leftMiles, rightMiles) : leftKey < rightKey ? -1 : 1;
+    }
+
+    private void swapRows(int left, int right) {
+        for (int column = 0; column < ROW_SIZE; column++) {
+            DoubleArrays.swap(rows, left * ROW_SIZE + column, right * ROW_SIZE + column);
+        }
+    }
+}
