@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.cli;
 
+import com.dellwyn.skyline.api.MemberOrder;
 import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.ScoreWeights;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
@@ -10,7 +12,6 @@ import com.dellwyn.skyline.bench.workload.QueryGenerator;
 import com.dellwyn.skyline.bench.workload.Variant;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.bench.workload.WorkloadKind;
-import com.dellwyn.skyline.cli.output.AnswerTable;
 import com.dellwyn.skyline.cli.output.Screen;
 import com.dellwyn.skyline.cli.output.Terminal;
 import com.dellwyn.skyline.client.ClientOptions;
@@ -155,7 +156,7 @@ final class DemoCommand implements Callable<Integer> {
                 nextDrawSeconds = seconds + drawIntervalSeconds;
                 List<String> lines = live.formatLines(
                         query.getAnswer().orElseThrow(),
-                        AnswerTable.Order.DISTANCE,
+                        MemberOrder.DISTANCE.createComparator(ScoreWeights.getDefaultInstance()),
                         LiveAnswer.fitRowLimit(MAX_ROW_COUNT));
                 lines.add("%,d updates acknowledged, %,d changes to this answer. Ctrl-C stops the demo."
                         .formatted(acknowledgedCount.get(), live.getChangeCount() - initialChangeCount));

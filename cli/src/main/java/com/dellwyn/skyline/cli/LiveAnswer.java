@@ -13,6 +13,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -74,12 +75,11 @@ final class LiveAnswer implements AnswerListener {
         }
     }
 
-    List<String> formatLines(AnswerSnapshot answer, AnswerTable.Order order, int rowLimit) {
-        List<Member> shown = order.selectMembers(answer.members().values(), rowLimit);
+    List<String> formatLines(AnswerSnapshot answer, Comparator<Member> order, int rowLimit) {
+        List<Member> shown = AnswerTable.selectMembers(answer.members().values(), order, rowLimit);
         List<String> lines = new ArrayList<>(AnswerTable.formatMembers(shown, "PROBABILITY"));
         String time = LocalTime.now(ZoneId.systemDefault()).format(DateTimeFormatter.ofPattern("HH:mm:ss"));
-        lines.add(time + "  "
-                + AnswerTable.formatSummary(shown.size(), answer.members().size(), answer.stale()));
+        lines.add(time + "  " + AnswerTable.formatSummary(shown.size(), answer.totalCount(), answer.stale()));
         String cause = disconnectCause;
         if (!cause.isEmpty()) {
             lines.add("Reconnecting: " + Terminal.escapeText(cause));

@@ -17,22 +17,24 @@ final class QueryCommand extends ClientCommand {
 
     @Override
     void runWithClient(SkylineClient client, PrintWriter out) {
-        int rowLimit = query.getRowLimit(Integer.MAX_VALUE);
-        SkylineResponse answer = client.querySkyline(query.toRequest());
-        List<Member> shown = query.getOrder().selectMembers(answer.getTrucksList(), rowLimit);
+        if (query.json && !query.window.isRanked()) {
+            out.println(
+                    Json.formatMessage(client.querySkyline(query.createRequest().build())));
+            return;
+        }
+        int rowLimit = query.window.getLimit(Integer.MAX_VALUE);
+        SkylineResponse answer = client.querySkyline(
+                query.window.addSelection(query.createRequest(), rowLimit).build());
+        List<Member> shown =
+                AnswerTable.selectMembers(answer.getTrucksList(), query.window.createComparator(), rowLimit);
         if (query.json) {
             out.println(Json.formatMessage(
-                    query.isRanked()
-                            ? answer.toBuilder()
-                                    .clearTrucks()
-                                    .addAllTrucks(shown)
-                                    .build()
-                            : answer));
+                    answer.toBuilder().clearTrucks().addAllTrucks(shown).build()));
             return;
         }
         if (!shown.isEmpty()) {
             out.println(String.join("\n", AnswerTable.formatMembers(shown, "PROBABILITY")));
         }
-        out.println(AnswerTable.formatSummary(shown.size(), answer.getTrucksCount(), answer.getStale()));
+        out.println(AnswerTable.formatSummary(shown.size(), answer.getTotalCount(), answer.getStale()));
     }
 }

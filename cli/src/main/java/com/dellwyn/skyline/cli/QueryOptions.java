@@ -1,8 +1,6 @@
 package com.dellwyn.skyline.cli;
 
 import com.dellwyn.skyline.api.SkylineRequest;
-import com.dellwyn.skyline.cli.output.AnswerTable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -24,35 +22,11 @@ final class QueryOptions {
     @Option(names = "--details", description = "Add each truck's record and distance to the JSON.")
     boolean details;
 
-    @Option(
-            names = "--sort",
-            paramLabel = "KEY",
-            description = "The order: distance (default), probability, price, rating or hours.")
-    AnswerTable.@Nullable Order order;
+    @Mixin
+    WindowOptions window = new WindowOptions();
 
-    @Option(names = "--rows", paramLabel = "COUNT", description = "The most trucks to print, also in JSON.")
-    @Nullable
-    Integer rowLimit;
-
-    AnswerTable.Order getOrder() {
-        return order == null ? AnswerTable.Order.DISTANCE : order;
-    }
-
-    boolean isRanked() {
-        return order != null || rowLimit != null;
-    }
-
-    int getRowLimit(int defaultLimit) {
-        if (rowLimit != null && rowLimit < 1) {
-            throw new IllegalArgumentException("--rows is " + rowLimit + "; expected at least 1");
-        }
-        return rowLimit == null ? defaultLimit : rowLimit;
-    }
-
-    SkylineRequest toRequest() {
-        return pickup.createRequest()
-                .setThreshold(threshold)
-                .setIncludeDetails(details || !json || isRanked())
-                .build();
+    /** Returns the request for the whole answer. */
+    SkylineRequest.Builder createRequest() {
+        return pickup.createRequest().setThreshold(threshold).setIncludeDetails(details);
     }
 }

@@ -9,6 +9,8 @@ import java.util.Map;
  *
  * @param revision 1 for the subscription plus the number of moves that the answer reflects
  * @param stale whether the gateway marked the answer stale, its next frame is overdue, or the connection has been lost
- * @param members the members by truck id
+ * @param members the members by truck id; for a window, the map iterates in its order
+ * @param totalCount the size of the whole answer, which exceeds that of a window
  */
-public record AnswerSnapshot(int revision, List<Long> cut, boolean stale, Map<String, Member> members) {}
+public record AnswerSnapshot(
+        int revision, List<Long> cut, boolean stale, Map<String, Member> members, int totalCount) {}

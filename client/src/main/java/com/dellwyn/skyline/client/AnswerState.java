@@ -5,6 +5,8 @@ import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.PackedChanges;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +40,16 @@ final class AnswerState {
                 .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, entry -> entry.getValue().member));
     }
 
+    /** Returns a map that iterates in {@code order}. */
+    Map<String, Member> copyMembers(Comparator<Member> order) {
+        Map<String, Member> members = new LinkedHashMap<>();
+        entries.values().stream()
+                .map(entry -> entry.member)
+                .sorted(order)
+                .forEach(member -> members.put(member.getTruckId(), member));
+        return Collections.unmodifiableMap(members);
+    }
+
     /** Applies {@code answer} and returns the net change, also for a reset. A malformed answer changes no member. */
     AnswerChange applyAnswer(PackedAnswer answer, int revision, List<Long> cut, boolean stale) {
         ChangeCollector collector = new ChangeCollector();
@@ -60,7 +72,13 @@ final class AnswerState {
                 removals.add(truckId);
             }
         });
-        return new AnswerChange(revision, cut, stale, upserts, removals);
+        return new AnswerChange(
+                revision,
+                cut,
+                stale,
+                upserts,
+                removals,
+                answer.hasTotalCount() ? answer.getTotalCount() : entries.size());
     }
 
     private final class ChangeCollector implements PackedChanges.Visitor {

@@ -267,7 +267,7 @@ public final class PackedStream implements AutoCloseable {
                 subscription.resumeToken = answer.getResumeToken();
             }
             int revision = subscription.revisionOffset + answer.getRevision();
-            subscription.answeredRevision = revision;
+            subscription.setAnsweredRevision(revision);
             if (!stale && isDelayed) {
                 callListener(subscription, () -> subscription.listener.onDelayedAnswer(answer, revision, cut));
             } else {

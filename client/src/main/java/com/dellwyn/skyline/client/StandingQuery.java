@@ -1,13 +1,17 @@
 package com.dellwyn.skyline.client;
 
 import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.MemberOrder;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.SkylineRequest;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -21,6 +25,11 @@ public final class StandingQuery {
     private final ElapsedClock clock;
     private int revision;
     private List<Long> cut = List.of();
+    private int totalCount;
+
+    /** Null unless the answer is a window. */
+    private @Nullable Comparator<Member> order;
+
     private boolean stale;
     private long freshUntilMs = Long.MIN_VALUE;
     private boolean ended;
@@ -50,7 +59,8 @@ public final class StandingQuery {
         }
         // No event reports this: a listener may block the thread that would deliver it.
         boolean isOverdue = clock.getTimeMs() > freshUntilMs;
-        return Optional.of(new AnswerSnapshot(revision, cut, stale || isOverdue, state.copyMembers()));
+        Map<String, Member> members = order == null ? state.copyMembers() : state.copyMembers(order);
+        return Optional.of(new AnswerSnapshot(revision, cut, stale || isOverdue, members, totalCount));
     }
 
     /** Waits for an answer that satisfies {@code condition}, and returns it. */
@@ -83,7 +93,7 @@ public final class StandingQuery {
         return subscription.move(pickup, threshold);
     }
 
-    /** Replaces the pickup, the threshold, the limits and the equipment, as {@link Subscription#move(SkylineRequest)}. */
+    /** Replaces the pickup, the threshold, the limits, the equipment and the window, as {@link Subscription#move(SkylineRequest)}. */
     public int move(SkylineRequest newQuery) {
         return subscription.move(newQuery);
     }
@@ -98,6 +108,13 @@ public final class StandingQuery {
             PackedAnswer answer, int newRevision, long[] newCut, boolean isStale) {
         AnswerChange change = state.applyAnswer(
                 answer, newRevision, Arrays.stream(newCut).boxed().toList(), isStale || ended);
+        if (revision != newRevision) {
+            SkylineRequest query = subscription.getOrder(newRevision);
+            order = answer.hasTotalCount()
+                    ? MemberOrder.parseName(query.getOrderBy()).createComparator(query.getScoreWeights())
+                    : null;
+        }
+        totalCount = change.totalCount();
         revision = change.revision();
         cut = change.cut();
         stale = change.stale();

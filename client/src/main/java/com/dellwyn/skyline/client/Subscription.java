@@ -10,6 +10,9 @@ import com.dellwyn.skyline.api.Unsubscribe;
 import com.dellwyn.skyline.api.WatchCommand;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** One standing query of a {@link PackedStream}. Thread-safe. */
 public final class Subscription {
@@ -22,6 +25,9 @@ public final class Subscription {
 
     private final PackedStream stream;
 
+    /** The query of each revision whose order differs from that of the one before, from the answered revision on. */
+    private final NavigableMap<Integer, SkylineRequest> ordersByRevision = new ConcurrentSkipListMap<>();
+
     // Guarded by the stream's command lock.
     private SkylineRequest query;
     private int revision = 1;
@@ -30,7 +36,7 @@ public final class Subscription {
     // Guarded by the stream's delivery lock.
     long[] lastCut = {};
     int revisionOffset;
-    int answeredRevision;
+    private int answeredRevision;
 
     /** The time of the stream's {@link ElapsedClock} after which the next frame is overdue. */
     long nextFrameDeadlineMs;
@@ -48,6 +54,7 @@ public final class Subscription {
         Utf8Fields.requireEncodable("equipment", query.getEquipment());
         this.stream = stream;
         this.query = query;
+        ordersByRevision.put(revision, query);
         this.listener = listener;
         this.closeHandler = closeHandler;
     }
@@ -69,15 +76,17 @@ public final class Subscription {
     }
 
     /**
-     * Replaces the pickup, the threshold, the limits and the equipment with those of {@code newQuery}, and returns the
+     * Replaces the pickup, the threshold, the limits, the equipment and the window with those of {@code newQuery}, and returns the
      * revision of the answers for them. Its {@code min_cut} and {@code include_details} are ignored. If the gateway
-     * refuses a limit or the equipment, the query ends.
+     * refuses a limit, the equipment or the window, the query ends.
      */
     public int move(SkylineRequest newQuery) {
         Utf8Fields.requireEncodable("equipment", newQuery.getEquipment());
         return sendMove(
                 newQuery,
-                MessageFields.copyCommonFields(newQuery, Move.newBuilder()).setClearLimits(true));
+                MessageFields.copyCommonFields(newQuery, Move.newBuilder())
+                        .setClearLimits(true)
+                        .setClearWindow(true));
     }
 
     private int sendMove(SkylineRequest newQuery, Move.Builder move) {
@@ -87,6 +96,10 @@ public final class Subscription {
         requireInRange("threshold", newQuery.getThreshold(), MIN_THRESHOLD, 1);
         synchronized (stream.commandLock) {
             canResume = false;
+            if (!newQuery.getOrderBy().equals(query.getOrderBy())
+                    || !newQuery.getScoreWeights().equals(query.getScoreWeights())) {
+                ordersByRevision.put(revision + 1, newQuery);
+            }
             query = newQuery.toBuilder()
                     .setIncludeDetails(query.getIncludeDetails())
                     .clearMinCut()
@@ -100,6 +113,22 @@ public final class Subscription {
                                 .build());
             }
             return ++revision;
+        }
+    }
+
+    /** Returns a query with the order of the answers of {@code answerRevision}. */
+    SkylineRequest getOrder(int answerRevision) {
+        return Objects.requireNonNull(ordersByRevision.floorEntry(answerRevision))
+                .getValue();
+    }
+
+    /** The caller holds the delivery lock. */
+    void setAnsweredRevision(int newRevision) {
+        if (newRevision != answeredRevision) {
+            answeredRevision = newRevision;
+            ordersByRevision
+                    .headMap(Objects.requireNonNullElse(ordersByRevision.floorKey(newRevision), 0))
+                    .clear();
         }
     }
 

@@ -90,7 +90,8 @@ final class WatcherTest {
         assertThat(changes.take().upserts()).hasSize(2);
         assertThat(changes.take().removals()).containsExactly("A");
         Member added = Member.newBuilder().setTruckId("D").setProbability(1).build();
-        assertThat(changes.take()).isEqualTo(new AnswerChange(3, List.of(8L, 9L), false, List.of(added), List.of("B")));
+        assertThat(changes.take())
+                .isEqualTo(new AnswerChange(3, List.of(8L, 9L), false, List.of(added), List.of("B"), 2));
         assertThat(query.move(createPickup(44, -88))).isEqualTo(4);
         assertThat(nextCall.takeCommand().getMove().getThreshold()).isEqualTo(0.5);
     }

@@ -58,7 +58,8 @@ final class NewQueryLoad {
                 try {
                     SkylineResponse response = transport.querySkyline(Requests.toRequest(query));
                     endOperation(operation);
-                    sampleConsumer.accept(new AnswerSample(query, 0, response.getCutList(), response.getTrucksList()));
+                    sampleConsumer.accept(new AnswerSample(
+                            query, 0, response.getCutList(), response.getTrucksList(), response.getTotalCount()));
                 } catch (RuntimeException e) {
                     if (endOperation(operation)) {
                         events.recordEvent(Figure.QUERIES_FAILED, () -> "one-shot query failed: " + e);

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -134,6 +135,9 @@ public final class EngineBenchmark {
             description = "After each interval, the number of zones whose passive and active standbys are compared.")
     int standbyCount;
 
+    @Mixin
+    QueryShape shape = new QueryShape();
+
     @Option(names = "--samples", description = "The queries of naive and single, or the zones of size.")
     int sampleCount = 16;
 
@@ -246,7 +250,7 @@ public final class EngineBenchmark {
     }
 
     private void runSteady(Workload workload) {
-        SteadyRun run = new SteadyRun(workload, createSettings());
+        SteadyRun run = new SteadyRun(workload, createSettings(), shape);
         for (int seconds : intervalSeconds) {
             run.startWarmFollowers(hasWarmFollowers ? leaderChangeCount : 0);
             List<StandbyRun> standbys = run.startStandbys(standbyCount);

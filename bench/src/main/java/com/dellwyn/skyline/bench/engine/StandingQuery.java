@@ -3,37 +3,44 @@ package com.dellwyn.skyline.bench.engine;
 import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.Subscribe;
-import com.dellwyn.skyline.bench.simulation.SimulatedQuery;
+import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.zone.AnswerSink;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.coordinator.MemberEncoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A query whose changes are encoded as a coordinator does, without details. A sampled query also holds its answer. */
+/** A query whose changes are encoded as a coordinator does. A sampled query also holds its answer. */
 final class StandingQuery implements AnswerSink {
     private static final ThreadLocal<PackedChanges> ENCODERS = ThreadLocal.withInitial(PackedChanges::new);
 
     private final EngineCluster cluster;
+    private final QueryShape shape;
+    private final boolean encodesDetails;
     private final boolean isSampled;
     private final Map<String, Double> members = new HashMap<>();
     private Subscribe request;
+    private Point point;
     private Zone zone;
     private Query query;
     private long entryCount;
 
     /** {@link #openQueries} must follow. */
-    StandingQuery(EngineCluster cluster, Subscribe request, boolean isSampled) {
+    StandingQuery(EngineCluster cluster, Subscribe request, QueryShape shape, boolean isSampled) {
+        this.shape = shape;
+        encodesDetails = shape.encodesDetails();
         this.cluster = cluster;
         this.request = request;
         this.isSampled = isSampled;
-        QueryParameters parameters = SimulatedQuery.toParameters(request);
-        zone = cluster.findZone(parameters.pickup());
+        QueryParameters parameters = shape.toParameters(request);
+        point = parameters.pickup();
+        zone = cluster.findZone(point);
         query = new Query(parameters, this);
     }
 
@@ -54,7 +61,7 @@ final class StandingQuery implements AnswerSink {
      */
     boolean tryMove(Pickup pickup, Map<Zone, List<QueryMove>> moves) {
         Subscribe newRequest = request.toBuilder().setPickup(pickup).build();
-        QueryParameters parameters = SimulatedQuery.toParameters(newRequest);
+        QueryParameters parameters = shape.toParameters(newRequest);
         if (!cluster.hasZone(parameters.pickup())) {
             return true;
         }
@@ -63,6 +70,7 @@ final class StandingQuery implements AnswerSink {
             return false;
         }
         request = newRequest;
+        point = parameters.pickup();
         List<QueryMove> zoneMoves = moves.computeIfAbsent(zone, _ -> new ArrayList<>());
         zoneMoves.removeIf(move -> move.query().equals(query));
         if (newZone.equals(zone)) {
@@ -82,7 +90,7 @@ final class StandingQuery implements AnswerSink {
     }
 
     QueryParameters getParameters() {
-        return SimulatedQuery.toParameters(request);
+        return shape.toParameters(request);
     }
 
     boolean isCutCurrent() {
@@ -103,7 +111,12 @@ final class StandingQuery implements AnswerSink {
     @Override
     public void onUpsert(byte[] truck, double probability) {
         entryCount++;
-        encodeUpsert(truck, probability);
+        if (encodesDetails) {
+            byte[] member = MemberEncoder.encodeMember(truck, probability, point);
+            ENCODERS.get().addDetailedUpsert(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), member);
+        } else {
+            encodeUpsert(truck, probability);
+        }
         if (isSampled) {
             members.put(TruckRecord.getId(truck), probability);
         }

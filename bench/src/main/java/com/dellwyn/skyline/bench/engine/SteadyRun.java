@@ -96,6 +96,10 @@ final class SteadyRun {
     private long moveCount;
 
     SteadyRun(Workload workload, Settings settings) {
+        this(workload, settings, new QueryShape());
+    }
+
+    SteadyRun(Workload workload, Settings settings, QueryShape shape) {
         this.workload = workload;
         this.settings = settings;
         fleet = new PartitionedFleet(workload, settings.partitionCount(), UnaryOperator.identity());
@@ -110,7 +114,8 @@ final class SteadyRun {
                 .map(query -> query.toBuilder().clearEquipment().build())
                 .toList();
         queries = IntStream.range(0, requests.size())
-                .mapToObj(index -> new StandingQuery(cluster, requests.get(index), index < SAMPLED_QUERY_COUNT))
+                .mapToObj(index -> new StandingQuery(
+                        cluster, shape.shapeQuery(requests.get(index), index), shape, index < SAMPLED_QUERY_COUNT))
                 .toList();
         IntStream.range(0, requests.size())
                 .forEach(index -> queriesById.put(requests.get(index).getQueryId(), queries.get(index)));

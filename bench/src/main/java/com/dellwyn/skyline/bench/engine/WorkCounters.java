@@ -24,6 +24,8 @@ final class WorkCounters {
                 cluster.countShippedChanges(),
                 "refetches",
                 cluster.countRefetches(),
+                "window_refills",
+                cluster.getZones().stream().mapToLong(Zone::countWindowRefills).sum(),
                 "events",
                 cluster.getZones().stream().mapToLong(Zone::countEvents).sum()));
     }

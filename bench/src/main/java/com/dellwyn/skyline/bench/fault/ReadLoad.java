@@ -19,6 +19,7 @@ import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.bench.measure.Cuts;
 import com.dellwyn.skyline.bench.transport.Requests;
 import com.dellwyn.skyline.bench.workload.QueryGenerator;
+import com.dellwyn.skyline.bench.workload.RandomWindows;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -71,6 +72,7 @@ final class ReadLoad {
             tasks.startCall(() -> readTruck(truckId));
         });
         SplittableRandom queryRandom = workload.createRandom(103);
+        RandomWindows windows = new RandomWindows(workload.createRandom(131), 0.5);
         QueryGenerator generator = new QueryGenerator(workload);
         tasks.repeatTask(ONE_SHOTS_PER_SECOND, () -> {
             Subscribe.Builder query = generator.createQuery().toBuilder();
@@ -82,6 +84,10 @@ final class ReadLoad {
                     });
             boolean isSampled = queryRandom.nextInt(ONE_SHOT_SAMPLE_INTERVAL) == 0;
             tasks.startCall(() -> runQuery(query.build(), isSampled));
+            Subscribe window = windows.drawOpening(query.build());
+            if (isSampled && window.hasLimit()) {
+                tasks.startCall(() -> runQuery(window, true));
+            }
         });
         tasks.repeatTask(
                 Math.min(MAX_EXPORTS_PER_SECOND, EXPORTED_TRUCKS_PER_SECOND / history.writes.size()),
@@ -135,7 +141,13 @@ final class ReadLoad {
             history.queries.add(
                     new QueryTrace(name, false, Cuts.toArray(query.getMinCutList()), List.of(frame), List.of()));
             if (isSampled) {
-                history.samples.add(new Sample(name, frame.receivedNs(), query, frame.cut(), response.getTrucksList()));
+                history.samples.add(new Sample(
+                        name,
+                        frame.receivedNs(),
+                        query,
+                        frame.cut(),
+                        response.getTrucksList(),
+                        response.getTotalCount()));
             }
         } catch (StatusRuntimeException e) {
             checkFailure(name, e);

@@ -16,6 +16,7 @@ import com.dellwyn.skyline.bench.measure.ResetClassifier;
 import com.dellwyn.skyline.bench.transport.Requests;
 import com.dellwyn.skyline.bench.verify.HeldAnswer;
 import com.dellwyn.skyline.bench.workload.QueryGenerator;
+import com.dellwyn.skyline.bench.workload.RandomWindows;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.client.PackedListener;
 import com.dellwyn.skyline.client.PackedStream;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class WatchLoad {
     /** Only this many queries maintain their answers, which bounds the recorder's memory. */
     private static final int MAX_SAMPLED_QUERY_COUNT = 300;
+
+    /** The first queries also run as windows, beside the workload. */
+    private static final int MAX_WINDOW_COUNT = 100;
 
     private static final double SAMPLES_PER_KIND_PER_SECOND = 1.5;
     private static final int SAMPLE_ATTEMPT_INTERVAL = 16;
@@ -70,16 +74,29 @@ final class WatchLoad {
             streams.add(client.openPackedStream());
         }
         for (Subscribe query : generator.getQueries()) {
-            var recorded = new RecordedQuery(query, queries.size() < MAX_SAMPLED_QUERY_COUNT);
-            subscriptions.add(
-                    streams.get(queries.size() % streams.size()).subscribe(Requests.toRequest(query), recorded));
-            queries.add(recorded);
+            startQuery(query, queries.size() < MAX_SAMPLED_QUERY_COUNT);
         }
+        int firstWindowIndex = queries.size();
+        RandomWindows windows = new RandomWindows(workload.createRandom(130), 1);
+        generator.getQueries().stream()
+                .limit(Math.min(MAX_WINDOW_COUNT, Math.ceilDiv(firstWindowIndex, 4)))
+                .map(query -> query.toBuilder()
+                        .setQueryId(query.getQueryId() + " as a window")
+                        .build())
+                .forEach(query -> startQuery(windows.drawOpening(query), true));
         tasks.repeatTask(workload.getMovesPerSecond(), () -> {
             QueryGenerator.IndexedMove move = generator.createNextMove();
-            queries.get(move.queryIndex()).onMove(move.move().getPickup());
-            subscriptions.get(move.queryIndex()).move(move.move().getPickup());
+            for (int index = move.queryIndex(); index < queries.size(); index += firstWindowIndex) {
+                queries.get(index).onMove(move.move().getPickup());
+                subscriptions.get(index).move(move.move().getPickup());
+            }
         });
+    }
+
+    private void startQuery(Subscribe query, boolean isSampled) {
+        var recorded = new RecordedQuery(query, isSampled);
+        subscriptions.add(streams.get(queries.size() % streams.size()).subscribe(Requests.toRequest(query), recorded));
+        queries.add(recorded);
     }
 
     /** Returns the names of the queries that have received no fresh frame since {@code timeNs}. */
@@ -195,7 +212,8 @@ final class WatchLoad {
                                     nowNs,
                                     sample.query(),
                                     cut,
-                                    sample.members())));
+                                    sample.members(),
+                                    sample.totalCount())));
                 }
             }
         }

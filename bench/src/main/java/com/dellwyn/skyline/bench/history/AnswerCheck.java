@@ -60,8 +60,7 @@ final class AnswerCheck {
                 sample.name(),
                 sample.timeNs(),
                 sample.cut(),
-                expected.get()
-                        .findDifferences(sample.parseMembers(), sample.query().getIncludeDetails()));
+                expected.get().findDifferences(sample.parseMembers(), sample.totalCount()));
     }
 
     private void checkExport(Export export) {

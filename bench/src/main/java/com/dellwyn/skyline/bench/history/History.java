@@ -116,15 +116,17 @@ public final class History {
     /** A standing query needed a reset, or resumed after a disconnect. */
     public record Restart(String queryName, long timeNs, boolean isReset) {}
 
-    /** A whole answer, to be compared with the oracle. */
-    public record Sample(String name, long timeNs, Subscribe query, long[] cut, ByteString encodedMembers) {
-        public Sample(String name, long timeNs, Subscribe query, long[] cut, List<Member> members) {
+    /** An answer, to be compared with the oracle. Only a window needs {@code totalCount}. */
+    public record Sample(
+            String name, long timeNs, Subscribe query, long[] cut, ByteString encodedMembers, int totalCount) {
+        public Sample(String name, long timeNs, Subscribe query, long[] cut, List<Member> members, int totalCount) {
             this(
                     name,
                     timeNs,
                     query,
                     cut,
-                    SkylineResponse.newBuilder().addAllTrucks(members).build().toByteString());
+                    SkylineResponse.newBuilder().addAllTrucks(members).build().toByteString(),
+                    totalCount);
         }
 
         public List<Member> parseMembers() {

@@ -1,11 +1,15 @@
 package com.dellwyn.skyline.bench.oracle;
 
 import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.Subscribe;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** The oracle's result for one query, and its comparison with an answer under the API's tolerances. */
 public final class ExpectedAnswer {
@@ -24,11 +28,13 @@ public final class ExpectedAnswer {
     private final Probabilities probabilities;
     private final int[] pickup;
     private final double threshold;
+    private final Subscribe query;
 
-    ExpectedAnswer(Probabilities probabilities, int[] pickup, double threshold) {
+    ExpectedAnswer(Probabilities probabilities, int[] pickup, Subscribe query) {
         this.probabilities = probabilities;
         this.pickup = pickup;
-        this.threshold = threshold;
+        this.query = query;
+        threshold = query.getThreshold();
         double cutoff = threshold * (1 - ROUNDING_ERROR);
         for (int classIndex = 0; classIndex < probabilities.getClasses().size(); classIndex++) {
             double probability = probabilities.computeProbability(classIndex, cutoff);
@@ -51,16 +57,20 @@ public final class ExpectedAnswer {
         return entry == null ? 0 : probabilities.computeProbability(entry.classIndex(), 0);
     }
 
-    /** Returns the probability of each truck that an answer must hold, by truck id. */
+    /** Returns the probability of each truck that the whole answer must hold, by truck id. */
     public Map<String, Double> getMembers() {
         return new HashMap<>(members);
     }
 
     /** Returns one message per difference from {@code actual}, probabilities by truck id. Empty means correct. */
     public List<String> findDifferences(Map<String, Double> actual) {
+        return findDifferences(actual, members.size());
+    }
+
+    private List<String> findDifferences(Map<String, Double> actual, int totalCount) {
         List<String> differences = new ArrayList<>();
         members.forEach((truckId, expected) -> {
-            if (!actual.containsKey(truckId)) {
+            if (!query.hasLimit() && !actual.containsKey(truckId)) {
                 differences.add("truck %s is missing, expected probability %s".formatted(truckId, expected));
             }
         });
@@ -73,11 +83,46 @@ public final class ExpectedAnswer {
                 differences.add("truck %s has probability %s, expected %s".formatted(truckId, probability, expected));
             }
         });
-        return differences;
+        return query.hasLimit() && differences.isEmpty() ? compareWindow(actual.keySet(), totalCount) : differences;
+    }
+
+    private List<String> compareWindow(Set<String> truckIds, int totalCount) {
+        long minCount = members.size()
+                + truckIds.stream().filter(id -> !members.containsKey(id)).count();
+        if (totalCount < minCount || (totalCount > minCount && totalCount > countAllowedMembers())) {
+            return List.of("total_count is %d, expected %d".formatted(totalCount, minCount));
+        }
+        WindowCheck check = new WindowCheck(query, pickup);
+        return check.findDifferences(
+                rankTrucks(check, truckIds.stream()),
+                rankTrucks(check, members.keySet().stream().filter(id -> !truckIds.contains(id))),
+                totalCount);
+    }
+
+    private List<WindowCheck.Ranked> rankTrucks(WindowCheck check, Stream<String> truckIds) {
+        return truckIds.map(id ->
+                        check.rankTruck(Objects.requireNonNull(entries.get(id)).truck(), getProbability(id)))
+                .toList();
+    }
+
+    private long countAllowedMembers() {
+        double cutoff = threshold * (1 - ROUNDING_ERROR) - PROBABILITY_TOLERANCE;
+        return entries.values().stream()
+                .filter(entry -> probabilities.computeProbability(entry.classIndex(), cutoff) >= cutoff)
+                .count();
     }
 
     /** Like {@link #findDifferences(Map)}, and with {@code hasDetails} also compares records and distances. */
     public List<String> findDifferences(Collection<Member> actual, boolean hasDetails) {
+        return findDifferences(actual, hasDetails, members.size());
+    }
+
+    /** The same with the details that the query has. For a window, it also checks the answer's {@code totalCount}. */
+    public List<String> findDifferences(Collection<Member> actual, int totalCount) {
+        return findDifferences(actual, query.getIncludeDetails() || query.hasLimit(), totalCount);
+    }
+
+    private List<String> findDifferences(Collection<Member> actual, boolean hasDetails, int totalCount) {
         List<String> differences = new ArrayList<>();
         Map<String, Double> actualProbabilities = new HashMap<>();
         for (Member member : actual) {
@@ -89,7 +134,7 @@ public final class ExpectedAnswer {
                 compareDetails(member, entry.truck(), differences);
             }
         }
-        differences.addAll(findDifferences(actualProbabilities));
+        differences.addAll(findDifferences(actualProbabilities, totalCount));
         return differences;
     }
 

@@ -45,7 +45,7 @@ public final class Oracle {
         return (int) trucks.values().stream().filter(OracleTruck::exists).count();
     }
 
-    /** Computes the answer for the pickup, threshold, limits and equipment of {@code query}. It is valid until a truck changes. */
+    /** Computes the answer for the pickup, threshold, limits, equipment and window of {@code query}. It is valid until a truck changes. */
     public ExpectedAnswer computeAnswer(Subscribe query) {
         return prepareAnswer(query).get();
     }
@@ -62,6 +62,6 @@ public final class Oracle {
         String equipment = Units.normalizeEquipment(query.getEquipment());
         eligible.removeIf(truck -> !truck.isActive() || !(equipment.isEmpty() || truck.equipment.equals(equipment)));
         List<OracleTruck> candidates = WitnessSweep.dropDominatedTrucks(eligible, pickup);
-        return new ExpectedAnswer(new Probabilities(candidates, pickup, query), pickup, query.getThreshold());
+        return new ExpectedAnswer(new Probabilities(candidates, pickup, query), pickup, query);
     }
 }

@@ -117,6 +117,12 @@ final class OracleTruck {
         return true;
     }
 
+    /** Returns whether the positions and the normalized weights are equal, bit for bit. */
+    boolean hasSameFixes(OracleTruck other) {
+        return Arrays.equals(coordinates, 0, 3 * fixCount, other.coordinates, 0, 3 * other.fixCount)
+                && Arrays.equals(weights, 0, fixCount, other.weights, 0, other.fixCount);
+    }
+
     private void setFixes(List<Fix> fixes) {
         fixCount = fixes.size();
         if (fixCount > weights.length) {

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.bench.simulation;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.bench.oracle.Oracle;
+import com.dellwyn.skyline.bench.workload.RandomWindows;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.geometry.Tile;
@@ -40,6 +41,7 @@ public final class EvaluatorSimulation {
     private final List<SimulatedQuery> queries = new ArrayList<>();
     private final int maxQueryCount;
     private final boolean isDense;
+    private RandomWindows windows = RandomWindows.NONE;
     private long verifiedCount;
 
     private EvaluatorSimulation(long seed, boolean isDense) {
@@ -82,6 +84,7 @@ public final class EvaluatorSimulation {
         System.out.println(runSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
         System.out.println(runDenseSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
         System.out.println(runRelocationSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
+        System.out.println(runWindowSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
     }
 
     /** Runs each seed in [firstSeed, endSeed), and returns the number of verified answers. An AssertionError names a seed. */
@@ -100,6 +103,16 @@ public final class EvaluatorSimulation {
     /** The same with {@link RelocatingQueries} among three evaluators, whose methods and rounding differ. */
     public static long runRelocationSeeds(long firstSeed, long endSeed) {
         return runSeeds(firstSeed, endSeed, seed -> new EvaluatorSimulation(seed, true).runRelocations());
+    }
+
+    /** Runs the three kinds of seeds in turn, with windows on most queries. Returns the number of refills of windows. */
+    public static long runWindowSeeds(long firstSeed, long endSeed) {
+        return runSeeds(firstSeed, endSeed, seed -> {
+            EvaluatorSimulation simulation = new EvaluatorSimulation(seed, seed % 3 != 0);
+            simulation.windows = new RandomWindows(simulation.random, seed % 2 == 0 ? 1 : 0.6);
+            var _ = seed % 3 == 2 ? simulation.runRelocations() : simulation.run();
+            return simulation.evaluator.countWindowRefills();
+        });
     }
 
     private static long runSeeds(long firstSeed, long endSeed, LongUnaryOperator runSeed) {
@@ -134,7 +147,7 @@ public final class EvaluatorSimulation {
         evaluators.add(new ZoneEvaluator(tile, Parallelism.NONE));
         evaluators.add(new ZoneEvaluator(tile, Parallelism.NONE, WorkLimits.DEFAULT.withMinOverlapFixCount(1)));
         RelocatingQueries relocating = new RelocatingQueries(
-                random, evaluators, oracle, includesDetails -> scenario.drawQuery(tile, includesDetails));
+                random, windows, evaluators, oracle, includesDetails -> scenario.drawQuery(tile, includesDetails));
         applyBatch(2 * trucks.length);
         for (int step = 0; step < STEP_COUNT / 2; step++) {
             if (random.nextInt(3) == 0) {
@@ -173,8 +186,8 @@ public final class EvaluatorSimulation {
             if (!queries.isEmpty() && random.nextInt(4) == 0) {
                 request.setPickup(queries.getLast().getRequest().getPickup());
             }
-            queries.add(
-                    new SimulatedQuery(request.build(), openings::add, evaluator::moveQuery, evaluator::closeQuery));
+            queries.add(new SimulatedQuery(
+                    windows.drawOpening(request.build()), openings::add, evaluator::moveQuery, evaluator::closeQuery));
         }
         evaluator.openQueries(openings);
         queries.subList(queries.size() - queryCount, queries.size()).forEach(this::verifyAnswer);
@@ -185,7 +198,7 @@ public final class EvaluatorSimulation {
         if (random.nextInt(4) == 0) {
             request.setPickup(query.getRequest().getPickup());
         }
-        query.move(request.build());
+        query.move(windows.drawMove(query.getRequest(), request.build()));
         verifyAnswer(query);
     }
 

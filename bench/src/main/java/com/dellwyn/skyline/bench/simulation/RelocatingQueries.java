@@ -2,6 +2,7 @@ package com.dellwyn.skyline.bench.simulation;
 
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.bench.oracle.Oracle;
+import com.dellwyn.skyline.bench.workload.RandomWindows;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.ZoneEvaluator;
@@ -27,6 +28,7 @@ final class RelocatingQueries {
     private static final double[] THRESHOLD_OFFSETS = {0, 2e-10, 5e-10, 5e-10, 5e-10, 8e-10};
 
     private final SplittableRandom random;
+    private final RandomWindows windows;
     private final List<ZoneEvaluator> evaluators;
     private final Oracle oracle;
     private final Function<Boolean, Subscribe> requestSource;
@@ -37,10 +39,12 @@ final class RelocatingQueries {
     /** {@code requestSource} draws a request with or without details. */
     RelocatingQueries(
             SplittableRandom random,
+            RandomWindows windows,
             List<ZoneEvaluator> evaluators,
             Oracle oracle,
             Function<Boolean, Subscribe> requestSource) {
         this.random = random;
+        this.windows = windows;
         this.evaluators = evaluators;
         this.oracle = oracle;
         this.requestSource = requestSource;
@@ -60,7 +64,8 @@ final class RelocatingQueries {
         } else if (choice < 6) {
             group.stream()
                     .filter(query -> isOpenIn(query, target))
-                    .forEach(query -> query.move(drawRequest(query.getRequest())));
+                    .forEach(
+                            query -> query.move(windows.drawMove(query.getRequest(), drawRequest(query.getRequest()))));
             target.moveQueries(moves);
             moves.clear();
         } else {
@@ -88,7 +93,7 @@ final class RelocatingQueries {
                     ? requestSource.apply(random.nextInt(5) == 0)
                     : queries.getLast().getRequest();
             queries.add(new SimulatedQuery(
-                    drawRequest(template),
+                    windows.drawOpening(drawRequest(template)),
                     openings::add,
                     (query, parameters) -> moves.add(new QueryMove(query, parameters)),
                     query -> Objects.requireNonNull(evaluatorsByQuery.remove(query))

@@ -10,9 +10,11 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.zone.AnswerSink;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.engine.zone.Window;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.model.Quantity;
+import com.dellwyn.skyline.server.model.Windows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,8 @@ public final class SimulatedQuery implements AnswerSink {
     private Subscribe request;
     private QueryParameters parameters;
     private boolean acceptsAnyRemoval;
+    private int totalCount;
+    private int digest;
 
     /** Opens {@code request} in {@code zone}. */
     public SimulatedQuery(Zone zone, Subscribe request) {
@@ -53,6 +57,7 @@ public final class SimulatedQuery implements AnswerSink {
         opener.accept(query);
     }
 
+    /** A window gets a slack of 1 to 3, so that a small answer exceeds it. */
     public static QueryParameters toParameters(Subscribe request) {
         Point pickup = Point.fromE7(
                 Quantity.LATITUDE.toStored("lat", request.getPickup().getLat()),
@@ -71,7 +76,17 @@ public final class SimulatedQuery implements AnswerSink {
                 ? Point.convertToSquaredChord(request.getMaxDistanceMiles())
                 : Long.MAX_VALUE;
         return new QueryParameters(
-                pickup, request.getThreshold(), worstCriteria, maxSquaredChord, request.getIncludeDetails());
+                pickup,
+                request.getThreshold(),
+                worstCriteria,
+                maxSquaredChord,
+                request.getIncludeDetails() || request.hasLimit(),
+                request.hasLimit() ? toWindow(request).withSlack(1 + request.getLimit() % 3) : null);
+    }
+
+    public static Window toWindow(Subscribe request) {
+        return Windows.toWindow(
+                request.getOrderBy(), request.getScoreWeights(), request.getOffset(), request.getLimit());
     }
 
     /** For a threshold within the tolerance of a probability, where a zone also removes trucks that may be no members. */
@@ -112,8 +127,7 @@ public final class SimulatedQuery implements AnswerSink {
 
     /** Throws an AssertionError unless the answer is the oracle's. */
     public void verifyAnswer(Oracle oracle) {
-        List<String> differences =
-                oracle.computeAnswer(request).findDifferences(members.values(), request.getIncludeDetails());
+        List<String> differences = oracle.computeAnswer(request).findDifferences(members.values(), totalCount);
         if (!differences.isEmpty()) {
             throw new AssertionError("wrong answer: " + differences.getFirst());
         }
@@ -130,11 +144,29 @@ public final class SimulatedQuery implements AnswerSink {
     }
 
     @Override
+    public void onWindowSummary(int newTotalCount, int newDigest) {
+        totalCount = newTotalCount;
+        digest = newDigest;
+    }
+
+    @Override
+    public boolean tryResumeWindow(int zoneDigest) {
+        if (zoneDigest != digest) {
+            // Only a probability can differ between zones.
+            if (!acceptsAnyRemoval && !request.getOrderBy().equals("probability")) {
+                throw new AssertionError("the window has the digest " + zoneDigest + ", expected " + digest);
+            }
+            members.clear();
+        }
+        return zoneDigest == digest;
+    }
+
+    @Override
     public void onChangesComplete() {}
 
     @Override
     public void onRemoval(byte[] truck) {
-        if (members.remove(TruckRecord.getId(truck)) == null && !acceptsAnyRemoval) {
+        if (members.remove(TruckRecord.getId(truck)) == null && (!acceptsAnyRemoval || request.hasLimit())) {
             throw new AssertionError("wrong answer: removal of " + TruckRecord.getId(truck) + ", which is no member");
         }
     }

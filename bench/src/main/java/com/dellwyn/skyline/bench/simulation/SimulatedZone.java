@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.bench.simulation;
 
 import com.dellwyn.skyline.bench.oracle.Oracle;
+import com.dellwyn.skyline.bench.workload.RandomWindows;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.assembly.ZoneTable;
@@ -21,6 +22,7 @@ final class SimulatedZone {
     final Zone engine;
     private final SplittableRandom random;
     private final Scenario scenario;
+    private final RandomWindows windows;
     private final SimulatedLogs logs;
     private final List<SimulatedQuery> queries = new ArrayList<>();
 
@@ -31,19 +33,22 @@ final class SimulatedZone {
     private Oracle oracle = new Oracle();
     private int verifiedCount;
 
-    SimulatedZone(SplittableRandom random, Scenario scenario, SimulatedLogs logs, Upstream upstream) {
-        this(random, scenario, logs, upstream, scenario.drawTile(), random.nextInt(6) == 0 ? "reefer" : "");
+    SimulatedZone(
+            SplittableRandom random, Scenario scenario, RandomWindows windows, SimulatedLogs logs, Upstream upstream) {
+        this(random, scenario, windows, logs, upstream, scenario.drawTile(), random.nextInt(6) == 0 ? "reefer" : "");
     }
 
     private SimulatedZone(
             SplittableRandom random,
             Scenario scenario,
+            RandomWindows windows,
             SimulatedLogs logs,
             Upstream upstream,
             Tile tile,
             String equipment) {
         this.random = random;
         this.scenario = scenario;
+        this.windows = windows;
         this.logs = logs;
         this.tile = tile;
         this.equipment = equipment;
@@ -59,7 +64,7 @@ final class SimulatedZone {
                 ? tile.maxU()
                 : (tile.minU() + tile.maxU()) / 2;
         Tile part = new Tile(tile.face(), tile.minU(), maxU, tile.minV(), tile.maxV());
-        SimulatedZone successor = new SimulatedZone(random, scenario, logs, upstream, part, equipment);
+        SimulatedZone successor = new SimulatedZone(random, scenario, windows, logs, upstream, part, equipment);
         List<ZoneLogEntry> entries = zoneLog.subList(0, Math.max(0, zoneLog.size() - random.nextInt(3)));
         int tableEntryCount = Math.min(entries.size(), random.nextInt(1, 4));
         if (tableEntryCount > 0) {
@@ -138,7 +143,9 @@ final class SimulatedZone {
         } else if (choice < 3 && queries.size() < MAX_QUERY_COUNT) {
             openQuery();
         } else {
-            query.move(scenario.drawQuery(tile, equipment, query.getRequest().getIncludeDetails()));
+            query.move(windows.drawMove(
+                    query.getRequest(),
+                    scenario.drawQuery(tile, equipment, query.getRequest().getIncludeDetails())));
             verifyAnswer(query);
         }
     }
@@ -148,7 +155,7 @@ final class SimulatedZone {
         if (!queries.isEmpty() && random.nextInt(4) == 0) {
             request.setPickup(queries.getLast().getRequest().getPickup());
         }
-        queries.add(new SimulatedQuery(engine, request.build()));
+        queries.add(new SimulatedQuery(engine, windows.drawOpening(request.build())));
         verifyAnswer(queries.getLast());
     }
 

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.bench.simulation;
 
 import com.dellwyn.skyline.bench.simulation.SimulatedLeader.Link;
+import com.dellwyn.skyline.bench.workload.RandomWindows;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.candidate.PrunerBudget;
 import com.dellwyn.skyline.engine.stream.StreamId;
@@ -40,6 +41,7 @@ public final class Simulation implements Upstream {
     private final List<SimulatedZone> zones = new ArrayList<>();
     private final List<Link> links = new ArrayList<>();
     private Coverage coverage = new Coverage(0, 0, 0);
+    private RandomWindows windows = RandomWindows.NONE;
     private long lastSubscription;
 
     private Simulation(long seed, PrunerBudget budget) {
@@ -63,9 +65,23 @@ public final class Simulation implements Upstream {
 
     /** The same with the budget that {@code budgetFactory} creates for each seed. */
     static Coverage runSeeds(long firstSeed, long endSeed, LongFunction<PrunerBudget> budgetFactory) {
+        return runSimulations(firstSeed, endSeed, seed -> new Simulation(seed, budgetFactory.apply(seed)));
+    }
+
+    /** The same with windows on most queries. */
+    static Coverage runWindowSeeds(long firstSeed, long endSeed) {
+        return runSimulations(firstSeed, endSeed, seed -> {
+            Simulation simulation = new Simulation(seed, PrunerBudget.UNLIMITED);
+            simulation.windows = new RandomWindows(simulation.random, 0.8);
+            return simulation;
+        });
+    }
+
+    private static Coverage runSimulations(long firstSeed, long endSeed, LongFunction<Simulation> factory) {
         return LongStream.range(firstSeed, endSeed)
                 .parallel()
-                .mapToObj(seed -> nameFailingSeed(seed, () -> new Simulation(seed, budgetFactory.apply(seed)).run()))
+                .mapToObj(
+                        seed -> nameFailingSeed(seed, () -> factory.apply(seed).run()))
                 .reduce(new Coverage(0, 0, 0), Coverage::add);
     }
 
@@ -179,7 +195,7 @@ public final class Simulation implements Upstream {
     }
 
     private void startZone() {
-        addZone(new SimulatedZone(random, scenario, logs, this));
+        addZone(new SimulatedZone(random, scenario, windows, logs, this));
     }
 
     private void takeOverZone(SimulatedZone zone) {

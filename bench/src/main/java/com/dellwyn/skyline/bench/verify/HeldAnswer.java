@@ -31,6 +31,7 @@ public final class HeldAnswer {
     private int compactedByteCount;
     private long[] cut = {};
     private int revision;
+    private int totalCount;
     private int sampledRevision = 1;
 
     public HeldAnswer(Subscribe query) {
@@ -54,6 +55,7 @@ public final class HeldAnswer {
             compactedByteCount = changes.getByteCount();
         }
         revision = newRevision;
+        totalCount = answer.getTotalCount();
         cut = newCut;
     }
 
@@ -75,6 +77,7 @@ public final class HeldAnswer {
                 query.toBuilder().setPickup(pickups.get(revision - 1)).build(),
                 revision,
                 Arrays.stream(cut).boxed().toList(),
-                List.copyOf(members.values())));
+                List.copyOf(members.values()),
+                totalCount));
     }
 }

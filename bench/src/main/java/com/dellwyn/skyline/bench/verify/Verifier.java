@@ -90,8 +90,8 @@ public final class Verifier {
     }
 
     private void compareSample(AnswerSample sample, Oracle oracle) {
-        List<String> differences = oracle.computeAnswer(sample.query())
-                .findDifferences(sample.members(), sample.query().getIncludeDetails());
+        List<String> differences =
+                oracle.computeAnswer(sample.query()).findDifferences(sample.members(), sample.totalCount());
         verifiedCount.incrementAndGet();
         memberCount.addAndGet(sample.members().size());
         if (!differences.isEmpty() && wrongCount.incrementAndGet() <= MAX_LOGGED_ANSWERS) {

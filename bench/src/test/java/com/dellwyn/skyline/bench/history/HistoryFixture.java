@@ -134,7 +134,7 @@ abstract class HistoryFixture {
     }
 
     void addSample(long[] cut, Member... members) {
-        history.samples.add(new Sample("q", 0, QUERY, cut, List.of(members)));
+        history.samples.add(new Sample("q", 0, QUERY, cut, List.of(members), members.length));
     }
 
     void addQuery(Frame... frames) {

@@ -2,45 +2,22 @@ package com.dellwyn.skyline.cli.output;
 
 import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.Truck;
-import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 
 /** Formats members that have details as a table. */
 public final class AnswerTable {
     private static final MathContext PROBABILITY_PRECISION = new MathContext(4);
 
-    /** A sort key. The best value comes first. Ties go to the nearer truck, and then to the lower id in UTF-8 order. */
-    public enum Order {
-        DISTANCE(Member::getExpectedDistanceMiles),
-        PROBABILITY(member -> -Math.rint(member.getProbability() * 1e12)),
-        PRICE(member -> member.getTruck().getPricePerMile()),
-        RATING(member -> -member.getTruck().getRating()),
-        HOURS(member -> -member.getTruck().getHoursLeft());
-
-        @SuppressWarnings("ImmutableEnumChecker") // The functions are stateless.
-        private final ToDoubleFunction<Member> key;
-
-        Order(ToDoubleFunction<Member> key) {
-            this.key = key;
-        }
-
-        public List<Member> selectMembers(Collection<Member> members, int limit) {
-            return members.stream()
-                    .sorted(Comparator.comparingDouble(key)
-                            .thenComparingDouble(Member::getExpectedDistanceMiles)
-                            .thenComparing(Member::getTruckIdBytes, ByteString.unsignedLexicographicalComparator()))
-                    .limit(limit)
-                    .toList();
-        }
-    }
-
     private AnswerTable() {}
+
+    public static List<Member> selectMembers(Collection<Member> members, Comparator<Member> order, int limit) {
+        return members.stream().sorted(order).limit(limit).toList();
+    }
 
     public static List<String> formatMembers(List<Member> members, String probabilityHeader) {
         boolean hasTimes = members.stream().allMatch(Member::hasFixesObservedAtMs);

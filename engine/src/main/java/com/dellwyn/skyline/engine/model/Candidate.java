@@ -132,8 +132,9 @@ public final class Candidate {
         double totalWeight = measureFixes(truck, pickup, squaredChords, weights);
         double weightedMiles = 0;
         for (int index = 0; index < weights.length; index++) {
-            weightedMiles += weights[index] * Point.convertToMiles(squaredChords[index]);
+            // Dividing first gives trucks with the same single fix the same result, whatever its weight.
+            weightedMiles += weights[index] / totalWeight * Point.convertToMiles(squaredChords[index]);
         }
-        return weightedMiles / totalWeight;
+        return weightedMiles;
     }
 }

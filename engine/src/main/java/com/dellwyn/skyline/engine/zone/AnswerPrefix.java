@@ -28,8 +28,6 @@ final class AnswerPrefix {
     private static final int SLOT = 3;
     private static final int ROW_SIZE = 4;
 
-    static final int SLACK = Integer.getInteger("slack", 12);
-
     /** The size of the whole answer. */
     int totalCount;
 
@@ -120,7 +118,7 @@ final class AnswerPrefix {
         rows[offset + SLOT] = slot;
         if (size == getMaxSize()) {
             sortMembers(trucks);
-            size -= getSlack();
+            size -= window.slack();
             boundKey = rows[(size - 1) * ROW_SIZE + KEY];
             boundMiles = rows[(size - 1) * ROW_SIZE + MILES];
             boundId = trucks.copyId(getSlot(size - 1));
@@ -143,13 +141,8 @@ final class AnswerPrefix {
                 0, size, (left, right) -> compareRows(left, right, trucks), this::swapRows);
     }
 
-    /** The number of members within a fixed bound varies by about its square root. */
-    private int getSlack() {
-        return SLACK + 2 * (int) Math.sqrt(window.getEnd());
-    }
-
     private int getMaxSize() {
-        return window.getEnd() + 2 * getSlack();
+        return window.getEnd() + 2 * window.slack();
     }
 
     private int compareRows(int left, int right, ZoneTrucks trucks) {

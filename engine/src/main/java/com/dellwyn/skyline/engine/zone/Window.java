@@ -5,8 +5,10 @@ import com.dellwyn.skyline.engine.model.Criteria;
 /**
  * The positions [offset, offset + limit) of an answer that is sorted by {@link #computeKey}, then by expected distance, and
  * then by id. The weights apply only to {@link Order#SCORE}.
+ *
+ * @param slack how many members behind the window a scan keeps at least; it changes no result, and must be positive
  */
-public record Window(Order order, Weights weights, int offset, int limit) {
+public record Window(Order order, Weights weights, int offset, int limit, int slack) {
     /** Probabilities and scores are rounded, so that values which differ only by a rounding error are ties. */
     private static final double PROBABILITY_SCALE = 1e12;
 
@@ -23,6 +25,15 @@ public record Window(Order order, Weights weights, int offset, int limit) {
 
     /** Per dollar, rating point, hour and mile. None is negative. */
     public record Weights(double price, double rating, double hours, double distance) {}
+
+    /** The number of members within a fixed bound varies by about its square root. See journal/windows.md. */
+    public Window(Order order, Weights weights, int offset, int limit) {
+        this(order, weights, offset, limit, 12 + 2 * (int) Math.sqrt(offset + limit));
+    }
+
+    public Window withSlack(int newSlack) {
+        return new Window(order, weights, offset, limit, newSlack);
+    }
 
     int getEnd() {
         return offset + limit;

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -127,7 +128,7 @@ final class AnswerHistory {
     @Nullable
     Resumption resumeQuery(ResumePoint held) {
         LoggedCut cut = findCut(new LongArrayList(held.getCutList()));
-        ServedQuery source = cut == null ? null : findSource(held.getSpec(), cut);
+        ServedQuery source = cut == null ? null : findSource(held, cut);
         if (cut == null || source == null) {
             return null;
         }
@@ -142,8 +143,13 @@ final class AnswerHistory {
         }
         // The source's spec has been validated.
         ServedQuery served = addQuery(source.spec);
-        served.firstCutNumber = source.firstCutNumber;
-        served.buffer.lastAddress = source.buffer.lastAddress;
+        if (served.buffer.digests == null) {
+            served.firstCutNumber = source.firstCutNumber;
+            served.buffer.lastAddress = source.buffer.lastAddress;
+        } else {
+            // Its scan may select other trucks than the source has, so the source's history is not its own.
+            served.buffer.digests.current = Objects.requireNonNull(source.buffer.digests).current;
+        }
         return new Resumption(served, changes);
     }
 
@@ -154,6 +160,9 @@ final class AnswerHistory {
         served.spec = spec;
         served.firstCutNumber = cuts.getLast().number();
         served.buffer.lastAddress = DeltaLog.NO_RECORD;
+        if (served.buffer.digests != null) {
+            served.buffer.digests.lastAddress = DeltaLog.NO_RECORD;
+        }
         attached.put(spec, served);
         specListener.onSpecChanged(spec, true);
     }
@@ -208,10 +217,12 @@ final class AnswerHistory {
     }
 
     /** An attached query also serves: its gateway may not have noticed yet that the client is gone. */
-    private @Nullable ServedQuery findSource(QuerySpec spec, LoggedCut cut) {
+    private @Nullable ServedQuery findSource(ResumePoint held, LoggedCut cut) {
         for (SetMultimap<QuerySpec, ServedQuery> queries : List.of(detached, attached)) {
-            for (ServedQuery served : queries.get(spec)) {
-                if (served.firstCutNumber <= cut.number()) {
+            for (ServedQuery served : queries.get(held.getSpec())) {
+                WindowDigests digests = served.buffer.digests;
+                if (served.firstCutNumber <= cut.number()
+                        && (digests == null || digests.hadDigest(held.getWindowDigest(), cut.endAddress()))) {
                     return served;
                 }
             }

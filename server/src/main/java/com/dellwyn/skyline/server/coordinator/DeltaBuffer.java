@@ -7,9 +7,11 @@ import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.SharedChanges;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryDelta;
+import com.dellwyn.skyline.server.proto.WindowSummary;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,10 @@ final class DeltaBuffer implements AnswerSink {
     /** The query's last record in the log. */
     long lastAddress = DeltaLog.NO_RECORD;
 
+    /** Null unless the query has a window. */
+    final @Nullable WindowDigests digests;
+
+    private int totalCount;
     private final DeltaLog log;
     private final DetailBudget budget;
     private @Nullable FrameBuilder output;
@@ -66,6 +72,7 @@ final class DeltaBuffer implements AnswerSink {
         this.parameters = parameters;
         this.includesDetails = parameters.includesDetails();
         this.log = log;
+        digests = parameters.window() == null ? null : new WindowDigests(log);
     }
 
     /** The first delta is a reset if {@code newMissedChanges} is null, and otherwise begins with those. */
@@ -111,7 +118,7 @@ final class DeltaBuffer implements AnswerSink {
             chargeDelta(changes);
         }
         chargedBytes = 0;
-        if (!isCommandPending && !hasDroppedDelta()) {
+        if (!isCommandPending && !hasDroppedDelta() && !(changes.isEmpty() && blocks.isEmpty())) {
             lastAddress = log.appendDelta(lastAddress, changes, blocks);
         }
         if (output != null && !hasDroppedDelta()) {
@@ -124,6 +131,25 @@ final class DeltaBuffer implements AnswerSink {
         isReset = false;
         isCommandPending = false;
         isDeltaStarted = false;
+    }
+
+    @Override
+    public void onWindowSummary(int newTotalCount, int digest) {
+        totalCount = newTotalCount;
+        if (isCommandPending) {
+            Objects.requireNonNull(digests).current = digest;
+        } else {
+            Objects.requireNonNull(digests).appendDigest(digest);
+        }
+    }
+
+    @Override
+    public boolean tryResumeWindow(int digest) {
+        if (output != null && digest != Objects.requireNonNull(digests).current) {
+            missedChanges = null;
+            isReset = true;
+        }
+        return !isReset;
     }
 
     @Override
@@ -176,14 +202,17 @@ final class DeltaBuffer implements AnswerSink {
     private void sendDelta(FrameBuilder target, ByteString ownChanges) {
         boolean refersToBlocks = acceptsBlocks && !isCommandPending;
         ByteString changes = refersToBlocks ? ownChanges : SharedBlock.concatenateChanges(ownChanges, blocks);
-        target.addDelta(
-                QueryDelta.newBuilder()
-                        .setQueryKey(queryKey)
-                        .setRevision(revision)
-                        .setReset(isReset)
-                        .setResumed(missedChanges != null)
-                        .setChanges(missedChanges == null ? changes : missedChanges.concat(changes)),
-                refersToBlocks ? blocks : List.of());
+        QueryDelta.Builder delta = QueryDelta.newBuilder()
+                .setQueryKey(queryKey)
+                .setRevision(revision)
+                .setReset(isReset)
+                .setResumed(missedChanges != null)
+                .setChanges(missedChanges == null ? changes : missedChanges.concat(changes));
+        if (digests != null) {
+            delta.setWindowSummary(
+                    WindowSummary.newBuilder().setTotalCount(totalCount).setDigest(digests.current));
+        }
+        target.addDelta(delta, refersToBlocks ? blocks : List.of());
     }
 
     private ByteString drainChanges() {

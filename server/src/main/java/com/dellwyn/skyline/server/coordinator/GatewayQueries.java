@@ -4,9 +4,11 @@ import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.server.model.Windows;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.WindowSpec;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.transport.BoundedSender;
@@ -219,11 +221,16 @@ final class GatewayQueries {
     static QueryParameters toParameters(QuerySpec spec) {
         boolean hasLimits = spec.hasMaxPrice() || spec.getMinRating() > 0 || spec.getMinHours() > 0;
         int maxPrice = spec.hasMaxPrice() ? spec.getMaxPrice() : Criteria.MAX_PRICE;
+        WindowSpec window = spec.getWindow();
         return new QueryParameters(
                 Point.fromE7(spec.getLatE7(), spec.getLonE7()),
                 spec.getThreshold(),
                 hasLimits ? Criteria.pack(maxPrice, spec.getMinRating(), spec.getMinHours()) : Criteria.WORST,
                 spec.hasMaxDistanceMiles() ? Point.convertToSquaredChord(spec.getMaxDistanceMiles()) : Long.MAX_VALUE,
-                spec.getIncludeDetails());
+                spec.getIncludeDetails() || spec.hasWindow(),
+                spec.hasWindow()
+                        ? Windows.toWindow(
+                                window.getOrderBy(), window.getScoreWeights(), window.getOffset(), window.getLimit())
+                        : null);
     }
 }

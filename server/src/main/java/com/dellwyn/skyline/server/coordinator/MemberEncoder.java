@@ -17,7 +17,7 @@ import java.io.UncheckedIOException;
  * Serializes a {@link Member} with details straight from a {@link Candidate}. Building the message first takes a dozen
  * objects, which was 2% of the CPU time at the full load. See journal/tick-lengths.md.
  */
-final class MemberEncoder {
+public final class MemberEncoder {
     /** Every field number is below 16. */
     private static final int DOUBLE_FIELD_BYTES = 1 + Double.BYTES;
 
@@ -25,7 +25,7 @@ final class MemberEncoder {
 
     private MemberEncoder() {}
 
-    static byte[] encodeMember(byte[] truck, double probability, Point pickup) {
+    public static byte[] encodeMember(byte[] truck, double probability, Point pickup) {
         int idLength = TruckRecord.getIdLength(truck);
         int equipmentLength = TruckRecord.getEquipmentLength(truck);
         long fixTimeMs = TruckRecord.getFixTimeMs(truck);

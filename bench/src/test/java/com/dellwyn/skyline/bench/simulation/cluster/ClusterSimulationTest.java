@@ -20,6 +20,13 @@ final class ClusterSimulationTest {
     }
 
     @Test
+    void randomFaultsKeepAllPromisesForWindows() {
+        Consumer<Simulation> scenario = simulation -> requireNoViolation(violations ->
+                new RandomFaultScenario(simulation, violations).enableWindows().runPhases());
+        assertThat(SeedRunner.findViolations(4, THREAD_COUNT, scenario)).isEmpty();
+    }
+
+    @Test
     void singleEventsStayWithinTheirBounds() {
         assertThat(SeedRunner.findViolations(12, THREAD_COUNT, ClusterSimulationTest::runSingleEvent))
                 .isEmpty();

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.bench.workload.RandomWindows;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.util.List;
@@ -18,6 +19,9 @@ final class FleetGenerator {
     private static final int CITY_COUNT = 4;
 
     final int truckCount;
+
+    /** Set it before the first query is drawn. */
+    RandomWindows windows = RandomWindows.NONE;
 
     private final Simulation simulation;
     private final RandomGenerator random;
@@ -69,11 +73,11 @@ final class FleetGenerator {
     }
 
     Subscribe drawQuery() {
-        return Subscribe.newBuilder()
+        return windows.drawOpening(Subscribe.newBuilder()
                 .setPickup(drawPosition())
                 .setThreshold(random.nextDouble(0.05, 0.9))
                 .setIncludeDetails(simulation.drawBoolean(0.2))
-                .build();
+                .build());
     }
 
     Pickup drawPosition() {

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
 import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.bench.workload.RandomWindows;
 import com.dellwyn.skyline.server.simulation.FaultInjector;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
@@ -30,6 +31,12 @@ final class RandomFaultScenario {
                 simulation.drawElement(List.of(0.1, 1.0, 3.0)),
                 simulation.drawDuration(0.2, 20));
         run = new ClusterRun(simulation, settings, violations);
+    }
+
+    /** Gives most queries a window. */
+    RandomFaultScenario enableWindows() {
+        run.clients.generator.windows = new RandomWindows(simulation.getRandom(), 0.8);
+        return this;
     }
 
     void runPhases() {

@@ -181,7 +181,12 @@ final class RequestLoad {
                             answer.getCutList(),
                             Longs.asList(startCut));
                     history.samples.add(new History.Sample(
-                            "a one-shot query", simulation.getTimeNs(), query, cut, answer.getTrucksList()));
+                            "a one-shot query",
+                            simulation.getTimeNs(),
+                            query,
+                            cut,
+                            answer.getTrucksList(),
+                            answer.getTotalCount()));
                 }));
     }
 }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
 import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.MessageFields;
 import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.PackedChanges;
@@ -72,9 +73,18 @@ final class WatchedQuery implements PackedChanges.Visitor {
         Pickup pickup = clients.simulation.drawBoolean(0.3)
                 ? clients.generator.drawPosition()
                 : clients.generator.drawNearbyPosition(query.getPickup());
-        revisions.add(query.toBuilder().setPickup(pickup).build());
+        // With windows, a move may add, replace or remove one.
+        revisions.add(clients.generator.windows.drawOpening(query.toBuilder()
+                .setPickup(pickup)
+                .clearOrderBy()
+                .clearScoreWeights()
+                .clearLimit()
+                .clearOffset()
+                .build()));
         return WatchCommand.newBuilder()
-                .setMove(Move.newBuilder().setQueryId(trace.name()).setPickup(pickup))
+                .setMove(MessageFields.copyCommonFields(revisions.getLast(), Move.newBuilder())
+                        .clearThreshold()
+                        .setClearWindow(query.hasLimit()))
                 .build();
     }
 
@@ -101,7 +111,12 @@ final class WatchedQuery implements PackedChanges.Visitor {
         // A wrong delta stays in the answer until its truck changes again, so samples suffice.
         if (answer.getReset() || answer.hasResumeToken() || clients.simulation.drawBoolean(0.1)) {
             clients.history.samples.add(new History.Sample(
-                    trace.name(), nowNs, revisions.get(revision - 1), cut, List.copyOf(members.values())));
+                    trace.name(),
+                    nowNs,
+                    revisions.get(revision - 1),
+                    cut,
+                    List.copyOf(members.values()),
+                    answer.getTotalCount()));
         }
     }
 

@@ -63,6 +63,9 @@ public final class JsonFrameWriter {
             if (answer.hasResumeToken()) {
                 json.writeStringField("resume_token", answer.getResumeToken());
             }
+            if (answer.hasTotalCount()) {
+                json.writeNumberField("total_count", answer.getTotalCount());
+            }
             json.writeEndObject();
             json.writeEndArray();
             JsonWriter.writeFrameEnd(json, frame);

@@ -145,8 +145,9 @@ public final class RequestAdmission {
                     var _ = context.log().whenComplete().thenRun(() -> answer.cancel(false));
                     return answer;
                 },
-                SkylineResponse::getTrucksCount,
-                request.getIncludeDetails());
+                // The scan for a window costs about as much as a whole answer without details.
+                SkylineResponse::getTotalCount,
+                request.getIncludeDetails() && !request.hasLimit());
     }
 
     /** Throws RESOURCE_EXHAUSTED, or returns the result of {@code call}, which keeps its permit if its client leaves. */

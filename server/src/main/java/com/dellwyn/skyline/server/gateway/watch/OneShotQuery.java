@@ -1,10 +1,13 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.api.Answer;
 import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.MemberOrder;
 import com.dellwyn.skyline.api.MessageFields;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.server.proto.WindowSpec;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.Comparator;
@@ -15,7 +18,7 @@ import java.util.concurrent.Executor;
 final class OneShotQuery implements FrameSink {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Comparator<Member> MOST_PROBABLE_FIRST =
-            Comparator.comparingDouble(Member::getProbability).reversed().thenComparing(Member::getTruckId);
+            Comparator.comparingDouble(Member::getProbability).reversed().thenComparing(MemberOrder.TIE_ORDER);
 
     private final WatchServices services;
     private final QueryDefinition definition;
@@ -71,11 +74,15 @@ final class OneShotQuery implements FrameSink {
 
     private SkylineResponse createResponse(FrameBatch.Frame frame, Cut confirmed) {
         Cut cut = frame.cut();
+        Answer answer = PlainEncoder.expandAnswer(frame.answers().getFirst());
+        WindowSpec window = definition.spec().getWindow();
+        Comparator<Member> order = definition.spec().hasWindow()
+                ? MemberOrder.parseName(window.getOrderBy()).createComparator(window.getScoreWeights())
+                : MOST_PROBABLE_FIRST;
         return SkylineResponse.newBuilder()
                 .addAllCut(cut.toList())
-                .addAllTrucks(PlainEncoder.expandAnswer(frame.answers().getFirst()).getUpsertsList().stream()
-                        .sorted(MOST_PROBABLE_FIRST)
-                        .toList())
+                .addAllTrucks(answer.getUpsertsList().stream().sorted(order).toList())
+                .setTotalCount(answer.hasTotalCount() ? answer.getTotalCount() : answer.getUpsertsCount())
                 .setStale(services.freshness().isStaleForCall(cut, confirmed))
                 .build();
     }

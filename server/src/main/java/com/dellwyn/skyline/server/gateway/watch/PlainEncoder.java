@@ -87,6 +87,9 @@ public final class PlainEncoder extends MessageEncoder {
                 .setQueryId(packed.getQueryId())
                 .setRevision(packed.getRevision())
                 .setReset(packed.getReset());
+        if (packed.hasTotalCount()) {
+            answer.setTotalCount(packed.getTotalCount());
+        }
         return packed.hasResumeToken() ? answer.setResumeToken(packed.getResumeToken()) : answer;
     }
 

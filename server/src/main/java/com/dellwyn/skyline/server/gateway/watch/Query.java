@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.server.proto.QueryDelta;
+import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ResumePoint;
 import com.dellwyn.skyline.server.proto.ResumeToken;
+import com.dellwyn.skyline.server.proto.WindowSummary;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.util.ArrayList;
@@ -40,6 +42,9 @@ final class Query {
 
     private static final int MIN_BACKLOG_LIMIT_BYTES = 64 << 10;
 
+    /** A window of up to this many members is smaller than a usual answer without details. */
+    private static final int MAX_SMALL_WINDOW_LIMIT = 100;
+
     final String id;
     int shardHash;
     int routingEpoch;
@@ -67,6 +72,11 @@ final class Query {
 
     /** Whether the pending changes begin with the source's first delta. */
     private boolean isFirstDeltaPending;
+
+    /** Of the window after the pending changes, and of the one that the client holds. Null without a window. */
+    private @Nullable WindowSummary pendingSummary;
+
+    private @Nullable WindowSummary sentSummary;
 
     private boolean isResetPending;
     private int resetByteCount;
@@ -114,12 +124,14 @@ final class Query {
     ResumePoint createResumePoint() {
         return heldToken == null
                         || !heldToken.getEquipment().equals(definition.equipment())
+                        || heldToken.getSpec().hasWindow() != definition.spec().hasWindow()
                         || heldToken.getSpec().getIncludeDetails()
                                 != definition.spec().getIncludeDetails()
                 ? null
                 : ResumePoint.newBuilder()
                         .setSpec(heldToken.getSpec())
                         .addAllCut(heldCut.toList())
+                        .setWindowDigest(heldToken.getWindowDigest())
                         .build();
     }
 
@@ -163,9 +175,11 @@ final class Query {
         return definition;
     }
 
-    /** Returns whether the next opening is sure to bring a whole answer with details. */
+    /** Returns whether the next opening is sure to bring a large answer with details. */
     boolean needsDetailedReset() {
-        return definition.spec().getIncludeDetails() && heldToken == null;
+        QuerySpec spec = definition.spec();
+        return heldToken == null
+                && (spec.hasWindow() ? spec.getWindow().getLimit() > MAX_SMALL_WINDOW_LIMIT : spec.getIncludeDetails());
     }
 
     int getRevision() {
@@ -190,7 +204,11 @@ final class Query {
                 : heldToken != null || nowNanos - createdNanos >= FreshnessMonitor.VALIDITY_NANOS;
     }
 
+    /** The query must be routed again. One that gains or loses its window starts anew, with a reset. */
     void moveTo(QueryDefinition newDefinition) {
+        if (newDefinition.spec().hasWindow() != definition.spec().hasWindow()) {
+            closeOpenings();
+        }
         definition = newDefinition;
         revision++;
     }
@@ -217,6 +235,7 @@ final class Query {
         } else {
             appendChanges(resolved);
         }
+        pendingSummary = delta.hasWindowSummary() ? delta.getWindowSummary() : null;
         // Past this size, a new reset is cheaper than the backlog.
         boolean isOversized = pendingChanges.size() > 2L * resetByteCount + MIN_BACKLOG_LIMIT_BYTES;
         if ((isOversized || session.isOverLimit()) && session.isBlocked()) {
@@ -338,9 +357,14 @@ final class Query {
         if (!pendingSpans.isEmpty()) {
             session.blockTable.replaceSpans(answer, pendingSpans, batch, nowNanos);
         }
-        if (sentRevision != opening.answeredRevision) {
+        sentSummary = pendingSummary;
+        int digest = sentSummary == null ? 0 : sentSummary.getDigest();
+        if (sentRevision != opening.answeredRevision
+                || (sentSummary != null && digest != requireNonNull(heldToken).getWindowDigest())) {
             sentRevision = opening.answeredRevision;
-            heldToken = ResumeTokens.createToken(requireNonNull(opening.answeredDefinition), shardHash);
+            heldToken = ResumeTokens.createToken(requireNonNull(opening.answeredDefinition), shardHash).toBuilder()
+                    .setWindowDigest(digest)
+                    .build();
             answer.setResumeToken(ResumeTokens.formatToken(heldToken));
         }
         minCut = cut;
@@ -351,6 +375,9 @@ final class Query {
 
     private void addAnswer(FrameBatch batch, PackedAnswer.Builder answer, long nowNanos) {
         sentNanos = nowNanos;
+        if (sentSummary != null) {
+            answer.setTotalCount(sentSummary.getTotalCount());
+        }
         batch.addAnswer(minCut, answer.setQueryId(id).setRevision(sentRevision).build());
     }
 

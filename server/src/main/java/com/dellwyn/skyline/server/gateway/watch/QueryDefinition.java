@@ -52,6 +52,7 @@ record QueryDefinition(QuerySpec spec, String equipment, FacePoint pickup) {
             moved.clearMaxDistanceMiles().clearMaxPrice().clearMinRating().clearMinHours();
         }
         setLimits(moved, move);
+        WindowParser.applyMove(moved, move);
         boolean keepsEquipment = !move.hasEquipment() && !move.getClearLimits();
         return new QueryDefinition(moved, keepsEquipment ? equipment : Equipment.normalize(move.getEquipment()));
     }
