@@ -7,6 +7,7 @@ import { Gateways, createClosedError } from "./gateways.js";
 import { StandingQuery } from "./standing-query.js";
 import { UpdateWriter } from "./update-writer.js";
 import { Watcher } from "./watcher.js";
+import { NO_WINDOW } from "./window.js";
 
 /** Bounds the memory and the pauses of `applyUpdates`. */
 const CHUNK_UPDATE_COUNT = 5000;
@@ -65,7 +66,12 @@ export class SkylineClient {
    * @returns {Promise<ExplainResponse>}
    */
   explainTruck(truckId, query) {
-    return this.#gateways.callWithRetries("/v1/explain", { ...query, include_details: undefined, truck_id: truckId });
+    return this.#gateways.callWithRetries("/v1/explain", {
+      ...query,
+      ...NO_WINDOW,
+      include_details: undefined,
+      truck_id: truckId,
+    });
   }
 
   /**

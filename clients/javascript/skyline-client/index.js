@@ -1,6 +1,7 @@
 export { SkylineClient } from "./client.js";
 export { SkylineError } from "./errors.js";
 export { StandingQuery } from "./standing-query.js";
+export { computeScore } from "./window.js";
 export * from "./messages.js";
 
 /** @typedef {import("./gateways.js").ClientOptions} ClientOptions */

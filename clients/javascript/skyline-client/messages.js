@@ -50,11 +50,19 @@
  * @property {string} [equipment]
  */
 
-/** @typedef {{pickup: Position, threshold: number} & Limits} Query */
+/**
+ * @typedef {object} Window The other properties require `limit`.
+ * @property {"price_per_mile" | "distance" | "rating" | "hours_left" | "probability" | "score"} [order_by]
+ * @property {{price_per_mile?: number, rating?: number, hours_left?: number, distance_miles?: number}} [score_weights]
+ * @property {number} [limit]
+ * @property {number} [offset]
+ */
+
+/** @typedef {{pickup: Position, threshold: number} & Limits & Window} Query */
 /** @typedef {Query & {min_cut?: number[], include_details?: boolean}} SkylineRequest */
 
 /**
- * @typedef {object} Member The last three properties require `include_details`.
+ * @typedef {object} Member The last three properties require `include_details` or a window.
  * @property {string} truck_id
  * @property {number} probability
  * @property {Truck} [truck]
@@ -62,8 +70,9 @@
  * @property {number} [fixes_observed_at_ms]
  */
 
-/** @typedef {{cut: number[], stale: boolean, trucks: Member[]}} SkylineResponse */
-/** @typedef {{query_id: string, revision: number, reset: boolean, upserts: Member[], removals: string[], resume_token?: string}} Answer */
+/** @typedef {Required<Member>} DetailedMember */
+/** @typedef {{cut: number[], stale: boolean, trucks: Member[], total_count: number}} SkylineResponse */
+/** @typedef {{query_id: string, revision: number, reset: boolean, upserts: Member[], removals: string[], resume_token?: string, total_count?: number}} Answer */
 /** @typedef {{cut: number[], stale: boolean, sent_at_ms: number, answers: Answer[], error?: ApiError}} WatchFrame */
 
 /**

@@ -1,6 +1,7 @@
-/** @import {Answer, Member, Query, SkylineRequest, WatchFrame} from "./messages.js" */
+/** @import {Answer, DetailedMember, Member, Query, SkylineRequest, WatchFrame} from "./messages.js" */
 /** @import {Watcher} from "./watcher.js" */
 import { SkylineError, computeBackoffMs, isRetryable } from "./errors.js";
+import { mergeChanges, sortMembers } from "./window.js";
 
 /** A move waits this long at most for the answer to the previous one. */
 const MOVE_TIMEOUT_MS = 2000;
@@ -30,8 +31,10 @@ const MOVE_TIMEOUT_MS = 2000;
 
 /** A query and its current answer. `SkylineClient.subscribe` creates it. */
 export class StandingQuery {
-  /** @type {Map<string, Member>} The answer, by truck id. It changes in place. */
+  /** @type {Map<string, Member>} The answer, by truck id. It changes in place. A window iterates in its order. */
   members = new Map();
+  /** The size of the whole answer, which exceeds that of a window. */
+  totalCount = 0;
   /** @type {number[]} The answer's cut, or `min_cut` before the first answer. No entry ever decreases. */
   cut;
   /** @type {Query | undefined} The query that `members` answers. It trails a move. */
@@ -89,12 +92,12 @@ export class StandingQuery {
   }
 
   /**
-   * Changes the given fields. `undefined` removes a limit, and keeps the pickup or the threshold. Moves that follow each
-   * other quickly are conflated.
+   * Changes the given fields. `undefined` removes a limit, and keeps the pickup or the threshold. `limit: undefined`
+   * removes the window. Moves that follow each other quickly are conflated.
    * @param {Partial<Query>} changes
    */
   move(changes) {
-    const query = { ...this.#query, ...structuredClone(changes) };
+    const query = mergeChanges(this.#query, structuredClone(changes));
     const fixedField = ["min_cut", "include_details"].find((field) => field in query);
     if (fixedField) {
       throw new SkylineError("INVALID_ARGUMENT", `${fixedField} is a field of subscribe, and a move cannot change it`);
@@ -168,7 +171,11 @@ export class StandingQuery {
     } else if (subscription && nowMs >= subscription.nextMoveMs && this.#hasUnsentMove(subscription)) {
       subscription.queriesByRevision.set(++subscription.revision, this.#query);
       subscription.nextMoveMs = nowMs + MOVE_TIMEOUT_MS;
-      this.#watcher.sendQueryCommand("move", subscription.id, { ...this.#query, clear_limits: true });
+      this.#watcher.sendQueryCommand("move", subscription.id, {
+        ...this.#query,
+        clear_limits: true,
+        clear_window: true,
+      });
     }
   }
 
@@ -177,7 +184,7 @@ export class StandingQuery {
    * @param {Answer} answer
    * @param {WatchFrame} frame
    */
-  applyAnswer({ revision, reset, upserts, removals, resume_token }, frame) {
+  applyAnswer({ revision, reset, upserts, removals, resume_token, total_count }, frame) {
     const subscription = /** @type {Subscription} */ (this.#subscription);
     if (reset) {
       this.members.clear();
@@ -186,7 +193,14 @@ export class StandingQuery {
     upserts.forEach((member) => this.members.set(member.truck_id, member));
     this.cut = [...frame.cut];
     this.#resumeToken = resume_token || this.#resumeToken;
+    const previousQuery = this.answeredQuery;
     this.answeredQuery = subscription.queriesByRevision.get(revision);
+    this.totalCount = total_count ?? this.members.size;
+    if (this.answeredQuery?.limit && (upserts.length > 0 || this.answeredQuery !== previousQuery)) {
+      const sorted = sortMembers(/** @type {Iterable<DetailedMember>} */ (this.members.values()), this.answeredQuery);
+      this.members.clear();
+      sorted.forEach((member) => this.members.set(member.truck_id, member));
+    }
     this.error = undefined;
     this.#state = frame.stale ? "stale" : "live";
     this.#sentAtMs = frame.sent_at_ms;

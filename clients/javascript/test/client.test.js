@@ -95,6 +95,47 @@ test("calls and updates fail after the timeout if no gateway answers", async (co
   assert.equal((await proxiedClient.submitUpdate(createTruck("js-timeout", "a"))).error?.code, "DEADLINE_EXCEEDED");
 });
 
+test("a window stays in its order through updates, moves and a reconnect", async (context) => {
+  const { proxies, proxiedClient } = await connectThroughProxies(context, 1);
+  // The last two are equal. UTF-16 orders their ids the other way.
+  const names = ["a", "b", "c", "\uff21", "\u{1f69a}"];
+  await client.applyUpdates(
+    names.map((name, index) => {
+      const level = 1 + Math.min(index, 3);
+      return createTruck("js-window", name, { price_per_mile: level, hours_left: level });
+    }),
+  );
+  let resetCount = 0;
+  const request = { ...createQuery("js-window"), order_by: /** @type {const} */ ("hours_left"), limit: 3 };
+  const query = proxiedClient.subscribe(request, { onChange: ({ reset }) => (resetCount += Number(reset)) });
+  /**
+   * @param {number} totalCount
+   * @param {string[]} expectedNames
+   */
+  const waitForWindow = (totalCount, ...expectedNames) =>
+    query.waitForAnswer(
+      ({ members }) =>
+        query.totalCount === totalCount &&
+        String([...members.keys()].map((id) => id.split("/")[1])) === String(expectedNames),
+    );
+  await waitForWindow(5, names[3], names[4], "c");
+  assert.equal((await client.explainTruck("js-window/a", request)).in_answer, true);
+
+  await client.submitUpdate({ truck_id: "js-window/a", price_per_mile: 9, hours_left: 9 });
+  await waitForWindow(5, "a", names[3], names[4]);
+  proxies[0].loseNextResponses();
+  await client.submitUpdate({ truck_id: "js-window/a", remove: true });
+  await waitForWindow(4, names[3], names[4], "c");
+  assert.equal(resetCount, 1);
+
+  query.move({ order_by: "score", score_weights: { price_per_mile: 2, hours_left: 1 } });
+  await waitForWindow(4, "b", "c", names[3]);
+  query.move({ order_by: "price_per_mile", offset: 1, limit: 2 });
+  await waitForWindow(4, "c", names[3]);
+  query.move({ limit: undefined });
+  await query.waitForAnswer(({ members }) => members.size === 4);
+});
+
 test("a standing query follows bookings and moves, and agrees with explain", async () => {
   const farFix = { lat: 43, lon: -87.63, weight: 4 };
   await client.applyUpdates([

@@ -10,6 +10,7 @@ from ._gateways import Gateways
 from ._standing_query import StandingQuery
 from ._update_writer import UpdateWriter
 from ._watcher import Watcher
+from ._window import WINDOW_FIELDS
 from .messages import ExplainResponse, Query, SkylineResponse, TruckResponse, Update, UpdateResult
 
 # These bound the memory of apply_updates, and its pauses of the event loop.
@@ -92,7 +93,8 @@ class SkylineClient:
 
     async def explain_truck(self, truck_id: str, query: Query, *, min_cut: Sequence[int] = ()) -> ExplainResponse:
         request = _create_request(query, min_cut, False) | {"truck_id": truck_id}
-        del request["include_details"]
+        for name in ("include_details", *WINDOW_FIELDS):
+            request.pop(name, None)
         return cast(ExplainResponse, await self._gateways.call_with_retries("/v1/explain", request))
 
     async def get_truck(self, truck_id: str) -> TruckResponse | None:

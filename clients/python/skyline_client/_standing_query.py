@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Literal, cast
 
 from ._errors import RETRYABLE_CODES, SkylineError, compute_backoff_seconds
 from ._gateways import encode_message
+from ._window import list_removed_fields, sort_members
 from .messages import Answer, Member, Query, WatchFrame
 
 if TYPE_CHECKING:
@@ -28,6 +29,7 @@ class AnswerChange:
     upserts: list[Member]
     removals: list[str]
     state: QueryState
+    total_count: int
 
 
 @dataclass
@@ -45,7 +47,8 @@ class StandingQuery:
     """A query and its current answer. SkylineClient.subscribe creates it.
 
     Attributes:
-        members: The answer, by truck id. It changes in place.
+        members: The answer, by truck id. It changes in place. A window iterates in its order.
+        total_count: The size of the whole answer, which exceeds that of a window.
         cut: The answer's cut, or min_cut before the first answer. No entry ever decreases.
         answered_query: The query that members answers. It trails a move.
         error: Why the state is "disconnected" or "ended".
@@ -54,6 +57,7 @@ class StandingQuery:
     def __init__(self, watcher: Watcher, query: Query, min_cut: list[int], include_details: bool) -> None:
         encode_message({**query, "min_cut": min_cut, "include_details": include_details})
         self.members: dict[str, Member] = {}
+        self.total_count = 0
         self.cut = min_cut
         self.answered_query: Query | None = None
         self.error: SkylineError | None = None
@@ -92,10 +96,10 @@ class StandingQuery:
     def move(self, changes: Query) -> None:
         """Changes the given fields. None removes a limit, and keeps the pickup or the threshold.
 
-        Moves that follow each other quickly are conflated.
+        {"limit": None} removes the window. Moves that follow each other quickly are conflated.
         """
         encode_message(changes)
-        query = dict(self._query)
+        query = {name: value for name, value in self._query.items() if name not in list_removed_fields(changes)}
         for name, value in copy.deepcopy(changes).items():
             if name in ("min_cut", "include_details"):
                 raise SkylineError("INVALID_ARGUMENT", f"{name} is a field of subscribe, and a move cannot change it")
@@ -126,7 +130,7 @@ class StandingQuery:
         return self
 
     async def follow_changes(self) -> AsyncIterator[AnswerChange]:
-        """Yields each change of the members or the state, conflated while the consumer is busy.
+        """Yields each change of the members, the count or the state, conflated while the consumer is busy.
 
         It ends after unsubscribe, and raises SkylineError if the query was refused.
         """
@@ -134,6 +138,7 @@ class StandingQuery:
         changed_ids = self._changed_id_sets[key] = set(self.members)
         held: dict[str, Member] = {}
         state: QueryState = "connecting"
+        total_count = 0
         try:
             while self._state != "ended":
                 upserts = [
@@ -144,9 +149,9 @@ class StandingQuery:
                     del held[truck_id]
                 changed_ids.clear()
                 held.update((member["truck_id"], member) for member in upserts)
-                if upserts or removals or state != self.state:
-                    state = self.state
-                    yield AnswerChange(upserts, removals, state)
+                if upserts or removals or (state, total_count) != (self.state, self.total_count):
+                    state, total_count = self.state, self.total_count
+                    yield AnswerChange(upserts, removals, state, total_count)
                 else:
                     await self._changed.wait()
         finally:
@@ -178,7 +183,8 @@ class StandingQuery:
             subscription.revision += 1
             subscription.queries_by_revision[subscription.revision] = self._query
             subscription.next_move_ms = now_ms + _MOVE_TIMEOUT_MS
-            self._watcher.send_query_command("move", subscription.query_id, {**self._query, "clear_limits": True})
+            move = {**self._query, "clear_limits": True, "clear_window": True}
+            self._watcher.send_query_command("move", subscription.query_id, move)
 
     def _apply_answer(self, answer: Answer, frame: WatchFrame) -> None:
         subscription = self._subscription
@@ -193,7 +199,12 @@ class StandingQuery:
         self.members.update(upserts)
         self.cut = list(frame["cut"])
         self._resume_token = answer.get("resume_token") or self._resume_token
+        previous_query = self.answered_query
         self.answered_query = subscription.queries_by_revision[answer["revision"]]
+        self.total_count = answer.get("total_count", len(self.members))
+        if "total_count" in answer and (upserts or self.answered_query is not previous_query):
+            for member in sort_members(self.members.values(), self.answered_query):
+                self.members[member["truck_id"]] = self.members.pop(member["truck_id"])
         self.error = None
         self._state = "stale" if frame["stale"] else "live"
         self._sent_at_ms = frame["sent_at_ms"]

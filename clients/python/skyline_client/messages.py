@@ -1,6 +1,6 @@
 """The JSON form of the messages in skyline.proto."""
 
-from typing import NotRequired, Required, TypedDict
+from typing import Literal, NotRequired, Required, TypedDict
 
 
 class Position(TypedDict):
@@ -55,8 +55,15 @@ class UpdateResult(TypedDict, total=False):
     error: ApiError
 
 
+class ScoreWeights(TypedDict, total=False):
+    price_per_mile: float
+    rating: float
+    hours_left: float
+    distance_miles: float
+
+
 class Query(TypedDict, total=False):
-    """The fields that a move can change. None removes a limit."""
+    """The fields that a move can change. None removes a limit. The last four are the window, and require limit."""
 
     pickup: Position
     threshold: float
@@ -65,10 +72,14 @@ class Query(TypedDict, total=False):
     min_rating: float | None
     min_hours_left: float | None
     equipment: str | None
+    order_by: Literal["price_per_mile", "distance", "rating", "hours_left", "probability", "score"] | None
+    score_weights: ScoreWeights | None
+    limit: int | None
+    offset: int | None
 
 
 class Member(TypedDict):
-    """The last three keys require include_details."""
+    """The last three keys require include_details or a window."""
 
     truck_id: str
     probability: float
@@ -81,6 +92,7 @@ class SkylineResponse(TypedDict):
     cut: list[int]
     stale: bool
     trucks: list[Member]
+    total_count: int
 
 
 class Answer(TypedDict):
@@ -90,6 +102,7 @@ class Answer(TypedDict):
     upserts: list[Member]
     removals: list[str]
     resume_token: NotRequired[str]
+    total_count: NotRequired[int]
 
 
 class WatchFrame(TypedDict):

@@ -91,6 +91,35 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await query.wait_for_answer()
         self.assertEqual(query.answered_query, create_query("py-fields"))
 
+    async def test_window_stays_in_its_order_through_updates_and_moves(self) -> None:
+        levels = {"a": 1, "b": 2, "c": 3, "\uff21": 4, "\U0001f69a": 4}
+        await self.client.apply_updates(
+            create_truck("py-window", name, price_per_mile=level, hours_left=level) for name, level in levels.items()
+        )
+        request = create_query("py-window", order_by="hours_left", limit=3)
+        query = self.client.subscribe(request)
+
+        async def wait_for_window(total_count: int, *expected_names: str) -> None:
+            expected = (total_count, [f"py-window/{name}" for name in expected_names])
+            await query.wait_for_answer(lambda _: (query.total_count, list(query.members)) == expected)
+
+        await wait_for_window(5, "\uff21", "\U0001f69a", "c")
+        self.assertTrue((await self.client.explain_truck("py-window/a", request))["in_answer"])
+        await self.client.submit_update({"truck_id": "py-window/a", "price_per_mile": 9, "hours_left": 9})
+        await wait_for_window(5, "a", "\uff21", "\U0001f69a")
+        query.move({"order_by": "score", "score_weights": {"price_per_mile": 2, "hours_left": 1}})
+        await wait_for_window(5, "b", "c", "\uff21")
+        query.move({"order_by": "price_per_mile", "offset": 1, "limit": 2})
+        await wait_for_window(5, "c", "\uff21")
+
+        await self.client.submit_update({"truck_id": "py-window/a", "remove": True})
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            async for change in query.follow_changes():
+                if change.total_count == 4:
+                    break
+        query.move({"limit": None})
+        await query.wait_for_answer(lambda _: len(query.members) == 4)
+
     async def test_oversized_query_ends(self) -> None:
         for length in (500_000, 2_000_000):
             with self.assertRaisesRegex(SkylineError, "^INVALID_ARGUMENT: .* bytes"):

@@ -10,8 +10,12 @@ import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.SharedChanges;
 import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.model.Messages;
+import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ResumePoint;
+import com.dellwyn.skyline.server.proto.WindowSpec;
+import com.dellwyn.skyline.server.proto.ZoneFrame;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -119,6 +123,57 @@ final class AnswerHistoryTest {
         }
 
         assertThat(evaluated).hasSizeBetween(1, 100);
+    }
+
+    @Test
+    void resumesAWindowOnlyForAClientWithTheTrucksThatItHadAtThatCut() {
+        QuerySpec spec = createSpec(1).toBuilder()
+                .setWindow(WindowSpec.newBuilder().setLimit(2))
+                .build();
+        DeltaBuffer buffer = history.addQuery(spec).buffer;
+        List<Integer> digestsByCut = List.of(7, 7, 8, 9, 9);
+        for (int cut = 0; cut < digestsByCut.size(); cut++) {
+            buffer.onWindowSummary(100 + cut, digestsByCut.get(cut));
+            buffer.onChangesComplete();
+            history.addCut(new long[] {cut});
+        }
+
+        for (int cut = 0; cut < digestsByCut.size(); cut++) {
+            for (int digest = 7; digest <= 9; digest++) {
+                AnswerHistory.Resumption resumption = history.resumeQuery(ResumePoint.newBuilder()
+                        .setSpec(spec)
+                        .addCut(cut)
+                        .setWindowDigest(digest)
+                        .build());
+                assertThat(resumption != null)
+                        .as("digest %d at cut %d", digest, cut)
+                        .isEqualTo(digest == digestsByCut.get(cut));
+                if (resumption != null && !resumption.served().buffer.equals(buffer)) {
+                    history.closeQuery(startEvaluating(resumption.served()));
+                }
+            }
+        }
+    }
+
+    @Test
+    void resetsAResumedWindowWhoseScanSelectsOtherTrucksThanItsSource() {
+        QuerySpec spec = createSpec(1).toBuilder()
+                .setWindow(WindowSpec.newBuilder().setLimit(2))
+                .build();
+        openQuery(spec);
+        for (int scannedDigest = 0; scannedDigest < 2; scannedDigest++) {
+            AnswerHistory.Resumption resumption = history.resumeQuery(
+                    ResumePoint.newBuilder().setSpec(spec).addCut(0).build());
+            FrameBuilder frame = new FrameBuilder();
+            DeltaBuffer buffer = resumption.served().buffer;
+            buffer.attachOutput(frame, OpenQuery.getDefaultInstance(), resumption.missedChanges());
+
+            assertThat(buffer.tryResumeWindow(scannedDigest)).isEqualTo(scannedDigest == 0);
+            buffer.onChangesComplete();
+            QueryDelta delta = frame.drainFrame(ZoneFrame.getDefaultInstance()).getDeltas(0);
+            assertThat(List.of(delta.getResumed(), delta.getReset()))
+                    .containsExactly(scannedDigest == 0, scannedDigest != 0);
+        }
     }
 
     private static QuerySpec createSpec(int index) {
