@@ -482,6 +482,7 @@ final class WatcherTest {
                         .setPickup(QUERY.getPickup())
                         .setThreshold(0.3)
                         .setClearLimits(true)
+                        .setClearWindow(true)
                         .setEquipment("flatbed")
                         .build());
     }

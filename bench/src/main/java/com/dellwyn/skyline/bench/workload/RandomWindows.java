@@ -3,6 +3,7 @@ package com.dellwyn.skyline.bench.workload;
 import com.dellwyn.skyline.api.MemberOrder;
 import com.dellwyn.skyline.api.ScoreWeights;
 import com.dellwyn.skyline.api.Subscribe;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Gives queries windows of every order, mostly smaller than their answers. */
@@ -10,6 +11,7 @@ public final class RandomWindows {
     /** Leaves every query as it is, and draws nothing. */
     public static final RandomWindows NONE = new RandomWindows(() -> 0, 0);
 
+    private static final List<MemberOrder> ORDERS = List.of(MemberOrder.values());
     private static final double[] WEIGHTS = {0, 0, 0.01, 1, 1, 25};
 
     private final RandomGenerator random;
@@ -32,7 +34,7 @@ public final class RandomWindows {
     }
 
     private Subscribe drawWindow(Subscribe query) {
-        MemberOrder order = MemberOrder.values()[random.nextInt(MemberOrder.values().length)];
+        MemberOrder order = ORDERS.get(random.nextInt(ORDERS.size()));
         Subscribe.Builder window = query.toBuilder()
                 .setOrderBy(order.getName())
                 .clearScoreWeights()

@@ -138,7 +138,7 @@ class HttpApiTest {
         waitUntilAsserted(() ->
                 assertThat(fixture.sendRequest("/v1/skyline", query).body()).isEqualTo("""
                         {"cut":[1,7],"stale":false,"trucks":[{"truck_id":"lat:450000000","probability":1.0},\
-                        {"truck_id":"A","probability":0.5}]}"""));
+                        {"truck_id":"A","probability":0.5}],"total_count":2}"""));
 
         fixture.coordinators.forEach(coordinator -> coordinator.lagSequenceCount = 1);
         fixture.fleet.commitChanges(Map.of("B", 1.0));

@@ -176,8 +176,17 @@ public final class JsonReader {
             }
             case DOUBLE -> node.isNumber() ? node.doubleValue() : Double.parseDouble(getNumberText(node, path));
             case LONG -> convertToLong(node, path);
+            case INT -> convertToInt(node, path);
             default -> throw new IllegalArgumentException("field " + field.getFullName() + " has an unsupported type");
         };
+    }
+
+    private static int convertToInt(JsonNode node, String path) {
+        try {
+            return new BigDecimal(node.isNumber() ? node.asText() : getNumberText(node, path)).intValueExact();
+        } catch (ArithmeticException | NumberFormatException e) {
+            throw createTypeError(path, node, "a 32-bit integer");
+        }
     }
 
     private static long convertToLong(JsonNode node, String path) {

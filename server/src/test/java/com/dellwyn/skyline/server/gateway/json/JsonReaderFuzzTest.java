@@ -102,7 +102,7 @@ final class JsonReaderFuzzTest {
         try {
             JsonFormat.parser().merge(text, expected);
         } catch (InvalidProtocolBufferException e) {
-            if (e.getMessage().startsWith(FRACTION_ERROR)) {
+            if (e.getMessage().replace("int32", "int64").startsWith(FRACTION_ERROR)) {
                 // The reader takes a fraction that a double cannot hold as zero.
                 double value = Double.parseDouble(e.getMessage().substring(FRACTION_ERROR.length()));
                 assertThat(value).as(text).isEqualTo(Math.rint(value)).isStrictlyBetween(-0x1p53, 0x1p53);
@@ -144,6 +144,7 @@ final class JsonReaderFuzzTest {
                                 .mapToObj(TEXT_FRAGMENTS::get)
                                 .collect(Collectors.joining());
                     case BOOLEAN -> random.nextBoolean();
+                    case INT -> random.nextInt() >> random.nextInt(Integer.SIZE);
                     case LONG -> random.nextLong() >> random.nextInt(Long.SIZE);
                     default -> random.nextGaussian() * Math.pow(10, random.nextInt(-13, 13));
                 };
