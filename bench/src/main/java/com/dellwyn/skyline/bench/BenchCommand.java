@@ -10,6 +10,7 @@ import com.dellwyn.skyline.bench.overload.Overload;
 import com.dellwyn.skyline.bench.transport.Endpoints;
 import com.dellwyn.skyline.bench.transport.Transport;
 import com.dellwyn.skyline.bench.workload.Workload;
+import com.dellwyn.skyline.bench.workload.WorkloadKind;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -20,7 +21,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
 /** The {@code bench} command. */
@@ -79,6 +79,12 @@ public final class BenchCommand implements Callable<Integer> {
         load.verifiesFromFeed |= overloads.parseKind(target.urls.isEmpty()) == Overload.Kind.HEAVY_WRITER;
         RunSettings settings = load.createSettings();
         Workload workload = settings.workload();
+        if (workload.kind() != WorkloadKind.HOTSPOT && workload.kind() != WorkloadKind.OVERLAP) {
+            refuseOptions("--workload " + workload.kind(), "--hotspot-size");
+        }
+        if (settings.role() == DriverRole.VERIFY) {
+            refuseOptions("--role verify", "--overload");
+        }
         if (workload.shardCount() > 1 && target.urls.isEmpty()) {
             throw new IllegalArgumentException("--shard %s needs --url".formatted(load.shard));
         }
@@ -110,11 +116,16 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private void refuseCombination(String option, String... ineffectiveOptions) {
-        ParseResult given = spec.commandLine().getParseResult();
+        if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
+            refuseOptions(option, ineffectiveOptions);
+        }
+    }
+
+    private void refuseOptions(String cause, String... ineffectiveOptions) {
         for (String ineffective : ineffectiveOptions) {
-            if (given.hasMatchedOption(option) && given.hasMatchedOption(ineffective)) {
+            if (spec.commandLine().getParseResult().hasMatchedOption(ineffective)) {
                 throw new IllegalArgumentException(
-                        "%s has no effect with %s; remove one of them".formatted(ineffective, option));
+                        "%s has no effect with %s; remove one of them".formatted(ineffective, cause));
             }
         }
     }

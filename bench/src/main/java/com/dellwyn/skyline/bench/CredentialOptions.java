@@ -3,6 +3,7 @@ package com.dellwyn.skyline.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -11,7 +12,6 @@ public final class CredentialOptions {
     @Option(
             names = "--ca",
             paramLabel = "FILE",
-            defaultValue = "${env:SKYLINE_CA}",
             description = "The CA certificate for https URLs. Default: the SKYLINE_CA variable.")
     @Nullable
     Path caCertificate;
@@ -23,7 +23,16 @@ public final class CredentialOptions {
     @Nullable
     Path tokenFile;
 
-    public @Nullable Path getCaCertificate() {
+    /** Refuses {@code --ca} if all of {@code urls} are plain text, because the user expects TLS. */
+    public @Nullable Path getCaCertificate(List<String> urls) {
+        if (caCertificate == null) {
+            String file = System.getenv("SKYLINE_CA");
+            return file == null ? null : Path.of(file);
+        }
+        if (urls.stream().allMatch(url -> url.startsWith("http://"))) {
+            throw new IllegalArgumentException(
+                    "--ca has no effect with the URLs %s; expected an https URL".formatted(urls));
+        }
         return caCertificate;
     }
 

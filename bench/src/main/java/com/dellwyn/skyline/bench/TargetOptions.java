@@ -41,6 +41,6 @@ final class TargetOptions {
     }
 
     Endpoints createEndpoints(List<String> gatewayUrls) {
-        return new Endpoints(gatewayUrls, credentials.getCaCertificate(), credentials.readToken());
+        return new Endpoints(gatewayUrls, credentials.getCaCertificate(gatewayUrls), credentials.readToken());
     }
 }

@@ -3,6 +3,9 @@ package com.dellwyn.skyline.cli;
 import com.dellwyn.skyline.cli.output.Table;
 import com.dellwyn.skyline.server.launch.LocalCluster;
 import com.dellwyn.skyline.server.launch.NodeProcess;
+import com.dellwyn.skyline.server.node.NodeConfig;
+import com.dellwyn.skyline.server.proto.NodeSettings;
+import com.dellwyn.skyline.server.transport.HostPort;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,7 +24,7 @@ final class ClusterCommand {
     @Command(
             name = "start",
             description = "Start one process per node on loopback, and return when they serve.",
-            footer = "%nIf DIR holds a cluster, its stopped nodes are started and the other options do not apply.")
+            footer = "%nIf DIR holds a cluster, its stopped nodes are started, and the other options must match it.")
     static final class Start implements Runnable {
         @Spec
         CommandSpec spec = CommandSpec.create();
@@ -44,13 +47,32 @@ final class ClusterCommand {
 
         @Override
         public void run() {
-            List<NodeProcess> nodes = LocalCluster.start(
-                            new LocalCluster.Options(dataDirectory, nodeCount, partitionCount, basePort))
-                    .getNodes();
+            LocalCluster cluster =
+                    LocalCluster.create(new LocalCluster.Options(dataDirectory, nodeCount, partitionCount, basePort));
+            NodeSettings settings =
+                    NodeConfig.load(cluster.getNodes().getFirst().configFile()).getSettings();
+            requireMatch("--nodes", nodeCount, cluster.getNodes().size());
+            requireMatch("--partitions", partitionCount, settings.getPartitionCount());
+            if (basePort != 0) {
+                requireMatch(
+                        "--base-port",
+                        basePort,
+                        HostPort.parse(settings.getPublicAddress()).port());
+            }
+            cluster.startStoppedNodes();
+            List<NodeProcess> nodes = cluster.getNodes();
             var table = new Table(">NODE", ">PID", "URL", "LOG");
             nodes.forEach(node -> table.addRow(node.id(), node.pid(), node.url(), node.logFile()));
             PrintWriter out = spec.commandLine().getOut();
             table.formatLines().forEach(out::println);
+        }
+
+        private void requireMatch(String option, int value, int clusterValue) {
+            if (value != clusterValue && spec.commandLine().getParseResult().hasMatchedOption(option)) {
+                throw new IllegalArgumentException(
+                        "%s is %d, but the cluster in %s has %d. Omit the option, or use another --data-dir"
+                                .formatted(option, value, dataDirectory, clusterValue));
+            }
         }
     }
 

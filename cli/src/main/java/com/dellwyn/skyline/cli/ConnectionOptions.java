@@ -40,7 +40,7 @@ final class ConnectionOptions {
 
     SkylineClient openClient(Duration defaultTimeout) {
         return new SkylineClient(new ClientOptions(urls)
-                .setCaCertificate(credentials.getCaCertificate())
+                .setCaCertificate(credentials.getCaCertificate(urls))
                 .setToken(credentials.readToken())
                 .setTimeout(getTimeout(defaultTimeout)));
     }

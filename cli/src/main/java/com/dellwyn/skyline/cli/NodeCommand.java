@@ -35,6 +35,9 @@ final class NodeCommand implements Callable<Integer> {
             NodeConfig config = NodeConfig.load(configFile);
             if (!insecure) {
                 config.checkExposure();
+            } else if (config.getSecurityDirectory().isPresent()) {
+                throw new IllegalArgumentException(
+                        "--insecure has no effect with security_dir, which requires TLS and tokens; remove one of them");
             }
             JvmOptions.createFlags(config).forEach(System.out::println);
         } else {

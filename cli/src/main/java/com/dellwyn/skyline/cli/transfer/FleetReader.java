@@ -33,6 +33,9 @@ public final class FleetReader {
         FileFormat format = options.format() != null
                 ? options.format()
                 : options.hasHeader() ? detectFormat(reader) : FileFormat.CSV;
+        if (format == FileFormat.JSONL && !options.hasHeader()) {
+            throw new IllegalArgumentException("--no-header has no effect on a JSON Lines file; it applies to CSV");
+        }
         return switch (format) {
             case CSV ->
                 new CsvReader(

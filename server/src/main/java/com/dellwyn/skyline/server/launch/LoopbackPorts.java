@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.NoSuchElementException;
 import java.util.Scanner;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +24,11 @@ public final class LoopbackPorts {
 
     private static final Range<Integer> PREFERRED_RANGE = Range.closedOpen(10_000, 32_000);
     private static final Range<Integer> UNPRIVILEGED_RANGE = Range.closedOpen(1024, HostPort.MAX_PORT + 1);
+    /** The unprivileged ports to which browsers and {@code fetch} refuse to connect. */
+    private static final Set<Integer> BLOCKED_PORTS = Set.of(
+            1719, 1720, 1723, 2049, 3659, 4045, 4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669, 6679, 6697,
+            10080);
+
     private static final int MIN_RANGE_SIZE = 500;
     private static final int MAX_ATTEMPT_COUNT = 100;
 
@@ -34,7 +40,8 @@ public final class LoopbackPorts {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             int firstPort =
                     ThreadLocalRandom.current().nextInt(range.lowerEndpoint(), range.upperEndpoint() - portCount);
-            if (IntStream.range(firstPort, firstPort + portCount).allMatch(port -> isFree(formatAddress(port)))) {
+            if (IntStream.range(firstPort, firstPort + portCount)
+                    .allMatch(port -> !BLOCKED_PORTS.contains(port) && isFree(formatAddress(port)))) {
                 return firstPort;
             }
         }
