@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.cli;
 
+import com.dellwyn.skyline.cli.backup.Restorer;
 import com.dellwyn.skyline.cli.output.ProgressBar;
 import com.dellwyn.skyline.cli.output.Terminal;
 import com.dellwyn.skyline.cli.transfer.ColumnMapping;
@@ -8,12 +9,12 @@ import com.dellwyn.skyline.cli.transfer.FleetReader;
 import com.dellwyn.skyline.cli.transfer.ImportOptions;
 import com.dellwyn.skyline.cli.transfer.ImportSummary;
 import com.dellwyn.skyline.cli.transfer.Importer;
+import com.dellwyn.skyline.cli.transfer.InputFile;
+import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.client.UpdateWriter;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.List;
@@ -90,41 +91,31 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--ignore-columns", paramLabel = "NAME", split = ",", description = "Columns to skip.")
     List<String> ignoredColumns = List.of();
 
-    @Option(
-            names = "--old-export",
-            negatable = true,
-            description =
-                    "Whether the file is an export of version 0.1.0, or a CSV export of 0.2.0, which is restored as a backup.")
-    @Nullable
-    Boolean isOldExport;
-
     @Option(names = "--json", description = "Print the summary as JSON.")
     boolean json;
 
     @Override
     public Integer call() throws IOException {
-        // The backup of an empty cluster has no content that shows its format.
-        boolean isEmptyFile = Files.isRegularFile(file) && Files.size(file) == 0;
         var reader = new FleetReader(new ImportOptions(
-                format == null && isEmptyFile ? FileFormat.ofName(file) : format,
+                format,
                 encoding,
                 timeZone,
                 timeFormat,
                 !lacksHeader,
                 allowsLineBreaks,
                 new ColumnMapping(columnAssignments, ignoredColumns, truckId)));
-        boolean readsStandardInput = file.toString().equals("-");
-        if (Files.isDirectory(file)) {
-            throw new IllegalArgumentException(file + " is a directory; expected a file");
-        }
-        long byteCount = !readsStandardInput && Files.isRegularFile(file) ? Files.size(file) : 0;
         long startNanos = System.nanoTime();
         ImportSummary summary;
-        try (InputStream input = readsStandardInput ? System.in : Files.newInputStream(file);
+        try (var input = new InputFile(file);
                 var client = connection.openClient(ConnectionOptions.DEFAULT_TIMEOUT);
-                var progress = new ProgressBar(spec.commandLine().getErr());
-                UpdateWriter writer = client.openWriter()) {
-            summary = new Importer(writer, progress, isOldExport).importStream(reader, input, byteCount);
+                var progress = new ProgressBar(spec.commandLine().getErr())) {
+            if (Restorer.isBackup(input)) {
+                summary = restoreBackup(input, client, progress);
+            } else {
+                try (UpdateWriter writer = client.openWriter()) {
+                    summary = new Importer(writer, progress).importFile(reader, input);
+                }
+            }
         } catch (OutOfMemoryError e) {
             throw new IOException(file + " does not fit in memory; split it by truck, or use JSON Lines", e);
         }
@@ -132,5 +123,18 @@ final class ImportCommand implements Callable<Integer> {
         (json ? List.of(summary.formatJson(seconds)) : summary.formatLines(seconds))
                 .forEach(line -> spec.commandLine().getOut().println(Terminal.escapeText(line)));
         return summary.hasFailures() ? ExitCode.SOFTWARE : ExitCode.OK;
+    }
+
+    private ImportSummary restoreBackup(InputFile input, SkylineClient client, ProgressBar progress)
+            throws IOException {
+        if (!columnAssignments.isEmpty() || !ignoredColumns.isEmpty() || truckId != null) {
+            throw new IllegalArgumentException(
+                    input.getName()
+                            + " is a backup or a JSON Lines export, which is restored whole; --columns, --ignore-columns and --truck-id do not apply");
+        }
+        progress.printMessage(input.getName() + " is a backup or a JSON Lines export, so it is restored.");
+        return ImportSummary.summarizeRestore(new Restorer(client::restoreFleet, progress)
+                .restoreFile(input, false)
+                .rowCount());
     }
 }

@@ -45,6 +45,8 @@ public final class Main {
             ExplainCommand.class,
             ImportCommand.class,
             ExportCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             StatusCommand.class,
             DrainCommand.class,
             CredentialsCommand.class,

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.client;
 
+import com.dellwyn.skyline.api.BackupPage;
+import com.dellwyn.skyline.api.BackupRequest;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.DrainNodeRequest;
@@ -10,6 +12,8 @@ import com.dellwyn.skyline.api.ExportRequest;
 import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.RestoreRequest;
+import com.dellwyn.skyline.api.RestoreResponse;
 import com.dellwyn.skyline.api.SkylineGrpc.SkylineBlockingStub;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
@@ -17,6 +21,7 @@ import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Context;
 import io.grpc.Status;
@@ -34,6 +39,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,17 +164,19 @@ public final class SkylineClient implements AutoCloseable {
      * because another attempt would have another cut.
      */
     public void exportFleet(Consumer<ExportPage> pageConsumer) {
-        // Closing the context cancels the call if the consumer throws.
-        try (Context.CancellableContext context = Context.current().withCancellation()) {
-            context.run(() -> {
-                Iterator<ExportPage> pages = callWithRetries(stub -> {
-                    Iterator<ExportPage> attempt =
-                            stub.withDeadline(null).exportFleet(ExportRequest.getDefaultInstance());
-                    return attempt.hasNext() ? attempt : List.<ExportPage>of().iterator();
-                });
-                pages.forEachRemaining(pageConsumer);
-            });
+        try (Stream<ExportPage> pages = streamPages(stub -> stub.exportFleet(ExportRequest.getDefaultInstance()))) {
+            pages.forEachOrdered(pageConsumer);
         }
+    }
+
+    /** Returns every row at one cut, and fails as {@link #exportFleet} does. Close the stream. Needs an admin's token. */
+    public Stream<BackupPage> backupFleet() {
+        return streamPages(stub -> stub.backupFleet(BackupRequest.getDefaultInstance()));
+    }
+
+    /** Executes one step of a restore. Needs an admin's token. */
+    public RestoreResponse restoreFleet(RestoreRequest request) {
+        return callWithRetries(stub -> stub.restoreFleet(request));
     }
 
     /** Closes every connection, and ends every standing query. */
@@ -183,6 +191,24 @@ public final class SkylineClient implements AutoCloseable {
         var stream = new PackedStream(options, gateways, listenerExecutor, streams::remove);
         streams.add(stream);
         return stream;
+    }
+
+    /** Retries until the first page arrives. Closing the stream cancels the call. */
+    private <P> Stream<P> streamPages(Function<SkylineBlockingStub, Iterator<P>> call) {
+        Context.CancellableContext context = Context.current().withCancellation();
+        Context previous = context.attach();
+        try {
+            Iterator<P> pages = callWithRetries(stub -> {
+                Iterator<P> attempt = call.apply(stub.withDeadline(null));
+                return attempt.hasNext() ? attempt : Collections.emptyIterator();
+            });
+            return Streams.stream(pages).onClose(context::close);
+        } catch (RuntimeException e) {
+            context.close();
+            throw e;
+        } finally {
+            context.detach(previous);
+        }
     }
 
     private <T> T callWithRetries(Function<SkylineBlockingStub, T> call) {

@@ -42,8 +42,7 @@ final class CsvReader {
             CsvRowParser parser,
             SplitValueDetector splitValues,
             QualifierDetector qualifiers,
-            TruncationDetector truncation,
-            boolean isPossibleExport) {}
+            TruncationDetector truncation) {}
 
     CsvReader(CsvHeader header, ImportOptions options, RowParser rowParser, UpdateSink sink) {
         this.options = options;
@@ -85,8 +84,7 @@ final class CsvReader {
                 parser,
                 new SplitValueDetector(header, parser),
                 new QualifierDetector(header, options),
-                new TruncationDetector(header),
-                LegacyExports.matchesCsvHeader(header));
+                new TruncationDetector(header));
     }
 
     private void readRow(List<String> cells, long lineNumber, boolean hasLineEnding) {
@@ -132,7 +130,6 @@ final class CsvReader {
             }
             section.qualifiers.checkRow(cells);
             group.addRow(row.values());
-            group.isPossibleExport &= section.isPossibleExport && LegacyExports.matchesCsvRow(section.header, cells);
             section.truncation.addCompleteRow(cells);
         } catch (BadValueException e) {
             group.rejected = true;
@@ -208,11 +205,7 @@ final class CsvReader {
             if (group.rejected || rejectedTruckIds.contains(group.key.truckId())) {
                 continue;
             }
-            if (group.isPossibleExport) {
-                sink.onPossibleExport(group.lineNumber, group.rowCount, group.toUpdate());
-            } else {
-                sink.onUpdate(group.lineNumber, group.rowCount, group.toUpdate());
-            }
+            sink.onUpdate(group.lineNumber, group.rowCount, group.toUpdate());
         }
     }
 

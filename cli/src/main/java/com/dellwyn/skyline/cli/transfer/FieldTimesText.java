@@ -19,6 +19,9 @@ final class FieldTimesText {
     /** The time at which the equipment was cleared. An empty cell alone leaves the equipment as it is. */
     private static final String CLEARED_EQUIPMENT_KEY = "cleared_equipment";
 
+    /** Exports of versions 0.4.0 to 0.6.0 have this time, which no rule uses any more. */
+    private static final String OBSOLETE_KEY = "lowered";
+
     private FieldTimesText() {}
 
     static String formatCell(Update truck) {
@@ -76,6 +79,9 @@ final class FieldTimesText {
     }
 
     static void setTime(FieldTimes.Builder times, String key, String text) throws BadValueException {
+        if (key.equals(OBSOLETE_KEY)) {
+            return;
+        }
         FieldDescriptor field = FieldTimes.getDescriptor().findFieldByName(key.toLowerCase(Locale.ROOT));
         if (field == null || times.hasField(field)) {
             throw new BadValueException("field " + BadValueException.quoteValue(key) + " is "

@@ -3,9 +3,11 @@ package com.dellwyn.skyline.cli.transfer;
 import com.dellwyn.skyline.api.UpdateResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 
 /** What became of the updates of one file, and of their rows. Thread-safe. */
 public final class ImportSummary {
@@ -20,6 +22,18 @@ public final class ImportSummary {
 
     /** For each truck that did not exist after its last update, the fields that it lacked. */
     private final Map<String, List<String>> missingFieldsByTruck = new LinkedHashMap<>();
+
+    /** The trucks whose position was expired after their last update. */
+    private final Set<String> expiredTruckIds = new LinkedHashSet<>();
+
+    /** Returns the summary of a backup that was restored whole. */
+    public static ImportSummary summarizeRestore(long rowCount) {
+        var summary = new ImportSummary();
+        summary.appliedCount = rowCount;
+        summary.rowCount = rowCount;
+        summary.acknowledgedRowCount = rowCount;
+        return summary;
+    }
 
     /** {@code wasRetried} says that an earlier attempt may have applied the update. */
     synchronized void addAcknowledgement(UpdateResult result, int updateRowCount, boolean wasRetried) {
@@ -38,6 +52,11 @@ public final class ImportSummary {
             missingFieldsByTruck.put(result.getTruckId(), result.getMissingFieldsList());
         } else if (!missingFieldsByTruck.isEmpty()) {
             missingFieldsByTruck.remove(result.getTruckId());
+        }
+        if (result.getExpired() && result.getMissingFieldsCount() == 0 && !result.getRemoved()) {
+            expiredTruckIds.add(result.getTruckId());
+        } else if (!expiredTruckIds.isEmpty()) {
+            expiredTruckIds.remove(result.getTruckId());
         }
     }
 
@@ -61,7 +80,7 @@ public final class ImportSummary {
         return String.format(
                 Locale.ROOT,
                 "{\"applied\":%d,\"unchanged\":%d,\"retried\":%d,\"failed\":%d,\"rows\":%d,\"superseded_rows\":%d,"
-                        + "\"skipped_rows\":%d,\"incomplete_trucks\":%d,\"partly_applied\":%d,\"seconds\":%.1f}",
+                        + "\"skipped_rows\":%d,\"incomplete_trucks\":%d,\"partly_applied\":%d,\"expired_trucks\":%d,\"seconds\":%.1f}",
                 appliedCount,
                 unchangedCount,
                 retriedCount,
@@ -71,6 +90,7 @@ public final class ImportSummary {
                 rowCount - acknowledgedRowCount,
                 missingFieldsByTruck.size(),
                 partlyAppliedCount,
+                expiredTruckIds.size(),
                 seconds);
     }
 
@@ -100,6 +120,14 @@ public final class ImportSummary {
                                         missingFieldsByTruck.size(),
                                         BadValueException.quoteValue(first.getKey()),
                                         String.join(", ", first.getValue()))));
+        if (!expiredTruckIds.isEmpty()) {
+            lines.add(
+                    "Trucks that are stored, but in no answer because their position is older than policy.position_ttl_seconds: %,d. The first is %s."
+                            .formatted(
+                                    expiredTruckIds.size(),
+                                    BadValueException.quoteValue(
+                                            expiredTruckIds.iterator().next())));
+        }
         return lines;
     }
 }

@@ -1,18 +1,12 @@
 package com.dellwyn.skyline.cli.transfer;
 
 import com.dellwyn.skyline.api.Error;
-import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.cli.output.ProgressBar;
 import com.dellwyn.skyline.client.UpdateWriter;
 import io.grpc.Status;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the updates of one file. It reports each bad row and continues, and stops at a failure of the cluster. */
@@ -20,62 +14,28 @@ public final class Importer {
 
     private final UpdateWriter writer;
     private final ProgressBar progress;
-    private final @Nullable Boolean isOldExport;
     private final ImportSummary summary = new ImportSummary();
-
-    /** The removals with a time that the cluster refused. */
-    private final Queue<Submission> resubmissions = new ConcurrentLinkedQueue<>();
-
-    /** Whether some update has {@code field_times_ms}, as in a backup. */
-    private boolean isBackup;
-
     private volatile @Nullable Error clusterError;
     private long submittedCount;
 
-    /** {@code isOldExport} states whether the updates without {@code field_times_ms} are exported ones, or is null if unknown. */
-    public Importer(UpdateWriter writer, ProgressBar progress, @Nullable Boolean isOldExport) {
-        this.isOldExport = isOldExport;
+    public Importer(UpdateWriter writer, ProgressBar progress) {
         this.writer = writer;
         this.progress = progress;
     }
 
-    /** Imports {@code input}, whose size is {@code byteCount}, or 0 if unknown. */
-    public ImportSummary importStream(FleetReader reader, InputStream input, long byteCount) throws IOException {
-        var readByteCount = new AtomicLong();
-        InputStream countedInput = BoundedInputStream.builder()
-                .setInputStream(input)
-                .setAfterRead(count -> {
-                    readByteCount.addAndGet(Math.max(count, 0));
-                    showReadProgress(readByteCount.get(), byteCount);
-                })
-                .get();
-        summary.setRowCount(reader.readUpdates(countedInput, new Sender()));
+    public ImportSummary importFile(FleetReader reader, InputFile input) throws IOException {
+        input.setReadListener(() -> showReadProgress(input));
+        summary.setRowCount(reader.readUpdates(input.getContent(), new Sender()));
         writer.flush();
-        resubmitUpdates();
         throwClusterError();
         return summary;
     }
 
-    /** A backup's times may be ahead of the cluster's clock, but only {@code field_times_ms} shows a removal to be of one. */
-    private void resubmitUpdates() {
-        for (Submission first : resubmissions) {
-            Update.Builder update = first.update.toBuilder();
-            if (isBackup) {
-                update.setFieldTimesMs(FieldTimes.getDefaultInstance());
-            }
-            Submission second = new Submission(first.lineNumber, first.rowCount, update.build());
-            second.isResubmission = true;
-            second.submitUpdate();
-        }
-        writer.flush();
-    }
-
-    private void showReadProgress(long readByteCount, long byteCount) {
-        double fraction = byteCount == 0 ? Double.NaN : (double) readByteCount / byteCount;
+    private void showReadProgress(InputFile input) {
         if (submittedCount == 0) {
-            progress.showProgress(fraction, readByteCount / 1_000_000, "MB read");
+            progress.showProgress(input.getReadFraction(), input.getReadMegabytes(), "MB read");
         } else {
-            progress.showProgress(fraction, submittedCount, "updates sent");
+            progress.showProgress(input.getReadFraction(), submittedCount, "updates sent");
         }
     }
 
@@ -101,7 +61,6 @@ public final class Importer {
         final int rowCount;
         final Update update;
         private volatile boolean wasRetried;
-        private boolean isResubmission;
 
         Submission(long lineNumber, int rowCount, Update update) {
             this.lineNumber = lineNumber;
@@ -121,30 +80,17 @@ public final class Importer {
             summary.addAcknowledgement(result, rowCount, wasRetried);
         }
 
-        private boolean isBareTimedRemoval() {
-            return update.equals(Update.newBuilder()
-                    .setTruckId(update.getTruckId())
-                    .setRemove(true)
-                    .setObservedAtMs(update.getObservedAtMs())
-                    .build());
-        }
-
         private void recordError(Error error) {
             boolean isInvalid = error.getCode().equals("INVALID_ARGUMENT");
             boolean isInvalidOnRetry =
                     error.getMessage().startsWith(UpdateWriter.REFUSED_RETRY_PREFIX + "INVALID_ARGUMENT");
-            if ((isInvalid || isInvalidOnRetry) && !isResubmission && isBareTimedRemoval()) {
-                resubmissions.add(this);
-            } else if (isInvalidOnRetry) {
+            if (isInvalidOnRetry) {
                 reportError(lineNumber, error.getMessage());
             } else if (isInvalid) {
                 reportError(
                         lineNumber,
-                        (update.getMustBeNewest()
-                                        ? LegacyExports.explainRefusal(error.getMessage())
-                                        : error.getMessage())
-                                + " (this update of truck " + BadValueException.quoteValue(update.getTruckId())
-                                + " is skipped)");
+                        error.getMessage() + " (this update of truck "
+                                + BadValueException.quoteValue(update.getTruckId()) + " is skipped)");
             } else if (clusterError == null) {
                 clusterError = error;
             }
@@ -156,23 +102,7 @@ public final class Importer {
         public void onUpdate(long lineNumber, int rowCount, Update update) {
             throwClusterError();
             submittedCount++;
-            isBackup |= update.hasFieldTimesMs();
-            new Submission(
-                            lineNumber,
-                            rowCount,
-                            Boolean.TRUE.equals(isOldExport) ? LegacyExports.addFieldTimes(update) : update)
-                    .submitUpdate();
-        }
-
-        /** Such rows have the same effect under both readings, unless their truck has reached their time. */
-        @Override
-        public void onPossibleExport(long lineNumber, int rowCount, Update update) {
-            onUpdate(
-                    lineNumber,
-                    rowCount,
-                    isOldExport == null
-                            ? update.toBuilder().setMustBeNewest(true).build()
-                            : update);
+            new Submission(lineNumber, rowCount, update).submitUpdate();
         }
 
         @Override

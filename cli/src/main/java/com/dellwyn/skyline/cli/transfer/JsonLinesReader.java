@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.cli.transfer;
 
-import com.dellwyn.skyline.api.BackupMarkers;
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Update;
 import com.fasterxml.jackson.core.JsonFactory;
@@ -11,6 +10,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Reads one update per line, in the form of the HTTP API or with a plain lat and lon, and passes each on at once. */
@@ -36,8 +36,7 @@ final class JsonLinesReader {
     long readLines(BufferedReader reader) throws IOException {
         long rowCount = 0;
         long lineNumber = 0;
-        var verifier = new BackupVerifier();
-        boolean hasFieldTimes = false;
+        var markers = new ExportMarkers();
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
             lineNumber++;
             String text = SpreadsheetText.trimCell(line);
@@ -48,27 +47,13 @@ final class JsonLinesReader {
                 throw new IllegalArgumentException("line " + lineNumber + ": a JSON array or a multi-line object starts"
                         + " here; expected JSON Lines, with one object per line");
             }
-            verifier.addLine(text);
-            if (BackupMarkers.isCutLine(text)) {
+            if (ExportMarkers.isCutLine(text)) {
                 continue;
             }
+            markers.addLine(text);
             rowCount++;
             try (JsonParser parser = JSON.createParser(text)) {
-                Update update = parseUpdate(parser);
-                hasFieldTimes |= update.hasFieldTimesMs();
-                // Before version 0.4.0, a backup's bare tombstone had no field_times_ms.
-                boolean isExportedRemoval =
-                        update.getRemove() && !update.hasFieldTimesMs() && (verifier.hasMarkers() || hasFieldTimes);
-                if (!update.hasFieldTimesMs() && LegacyExports.matchesTruckLine(text)) {
-                    sink.onPossibleExport(lineNumber, 1, update);
-                    continue;
-                }
-                sink.onUpdate(
-                        lineNumber,
-                        1,
-                        isExportedRemoval && LegacyExports.matchesTombstoneLine(text)
-                                ? LegacyExports.addFieldTimes(update)
-                                : update);
+                sink.onUpdate(lineNumber, 1, parseUpdate(parser));
             } catch (BadValueException e) {
                 sink.onError(lineNumber, e.getMessage());
             } catch (JsonProcessingException e) {
@@ -82,8 +67,12 @@ final class JsonLinesReader {
                                         .replaceFirst("(?s)( \\((start marker|for )|: enable `).*", ""));
             }
         }
-        long lastLineNumber = lineNumber;
-        verifier.findError().ifPresent(message -> sink.onError(lastLineNumber, message));
+        Optional<String> error = markers.findError();
+        if (error.isPresent()) {
+            sink.onError(lineNumber, error.get());
+        } else if (markers.hasLineCount()) {
+            sink.onCountVerified();
+        }
         return rowCount;
     }
 

@@ -7,12 +7,10 @@ interface UpdateSink {
     /** Receives an update of {@code rowCount} rows, the first of which is at {@code lineNumber}. */
     void onUpdate(long lineNumber, int rowCount, Update update);
 
-    /** Like {@link #onUpdate}, for rows that have the exact text of an export without {@code field_times_ms}. */
-    default void onPossibleExport(long lineNumber, int rowCount, Update update) {
-        onUpdate(lineNumber, rowCount, update);
-    }
-
     void onError(long lineNumber, String message);
+
+    /** Reports that the file is an export with a line count, which matches. */
+    default void onCountVerified() {}
 
     /** Receives a remark that is not an error. */
     default void onNote(String message) {}

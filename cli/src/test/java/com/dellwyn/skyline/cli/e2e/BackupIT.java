@@ -1,42 +1,33 @@
 package com.dellwyn.skyline.cli.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dellwyn.skyline.api.Fix;
-import com.dellwyn.skyline.api.Update;
-import com.dellwyn.skyline.cli.output.ProgressBar;
-import com.dellwyn.skyline.cli.transfer.Exporter;
-import com.dellwyn.skyline.cli.transfer.FileFormat;
+import com.dellwyn.skyline.api.Truck;
+import com.dellwyn.skyline.api.TruckRow;
+import com.dellwyn.skyline.cli.backup.GoldenExports;
+import com.dellwyn.skyline.cli.transfer.OutputFile;
+import com.dellwyn.skyline.client.SkylineClient;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A backup restores whole, or the import fails. */
+/** The commands backup, restore and export on real processes. */
 @ExtendWith(SharedResources.class)
 final class BackupIT {
-    private static final String CSV_OF_SECOND_RELEASE = """
-            truck_id,price_per_mile,rating,hours_left,equipment,observed_at,lat,lon,weight,available,expired
-            %s,2.0,4.0,8.0,,2023-11-14T22:13:20Z,41.0,-87.0,1.0,,
-            """;
-    private static final String JSON_OF_FIRST_RELEASE = """
-            {"truck_id":"%s","price_per_mile":2.0,"rating":4.0,"hours_left":8.0,"observed_at_ms":1700000000000,\
-            "fixes":[{"lat":41.0,"lon":-87.0,"weight":1.0}]}""";
-
     private final TestCluster cluster;
 
     @TempDir
@@ -46,104 +37,101 @@ final class BackupIT {
         this.cluster = cluster;
     }
 
-    @BeforeEach
-    void storeTombstones() throws IOException {
-        String prefix = cluster.createIdPrefix();
-        startImport(IntStream.range(0, 3)
-                        .mapToObj(index -> "{\"truck_id\": \"" + prefix + index + "\", \"remove\": true}")
-                        .toList())
-                .awaitSuccess();
-    }
-
-    @Test
-    void truncatedBackupOfTheCommandFails() throws IOException {
-        assertOnlyWholeBackupRestores(cluster.startCommand("export --format jsonl"));
-    }
-
-    @Test
-    void truncatedBackupOfTheHttpApiFails() throws IOException {
-        assertOnlyWholeBackupRestores(cluster.distribution.startProgram(
-                "curl", "-sSf", cluster.getUrls().getFirst() + "/v1/export"));
-    }
-
-    @Test
-    void firstReleasesBackupWithATimeInSecondsRestores() throws IOException {
-        String truckId = cluster.createIdPrefix();
-        String line = """
-                {"truck_id":"%s","price_per_mile":2.0,"rating":4.0,"hours_left":8.0,"observed_at_ms":1700000000,\
-                "fixes":[{"lat":41.0,"lon":-87.0,"weight":1.0}]}""".formatted(truckId);
-
-        assertThat(startImport(List.of(line)).awaitExit().stderr()).contains("looks like epoch seconds");
-        assertThat(startOldExportImport(line).awaitExit().exitCode()).isZero();
-    }
-
-    @Test
-    void fixAtTheOriginRestoresOnlyFromAnExport() throws IOException {
-        String line = """
-                {"truck_id":"%s","price_per_mile":2.0,"rating":4.0,"hours_left":8.0,\
-                "fixes":[{"lat":0.0,"lon":0.0,"weight":1.0}],"observed_at_ms":1700000000000,"remove":false}""".formatted(cluster.createIdPrefix());
-
-        assertThat(startImport(List.of(line)).awaitExit().stderr()).contains("0,0, which a tracker");
-        assertThat(startOldExportImport(line).awaitSuccess()).startsWith("1 applied");
-    }
-
-    /** The truck's tracker was a minute ahead at the export, and its price has changed since. */
     @ParameterizedTest
-    @ValueSource(strings = {CSV_OF_SECOND_RELEASE, JSON_OF_FIRST_RELEASE})
-    void oldExportUndoesAnUpdateOnlyIfItIsStatedToBeNone(String template) throws IOException {
-        String truckId = cluster.createIdPrefix();
-        Path file = Files.writeString(directory.resolve("old"), template.formatted(truckId));
-        Update.Builder update = Update.newBuilder().setTruckId(truckId).setObservedAtMs(1_700_000_000_000L);
-        cluster.client.applyUpdates(List.of(
-                update.clone().addFixes(Fix.newBuilder().setLat(41).setLon(-87)).build(),
-                update.setPricePerMile(9)
-                        .setRating(4)
-                        .setHoursLeft(8)
-                        .setObservedAtMs(1_699_999_940_000L)
-                        .build()));
+    @ValueSource(strings = {"restore", "import"})
+    void onlyAWholeBackupMovesTheFleetToAnEmptyCluster(String command) throws IOException {
+        cluster.startCommand("restore --only-missing", writeExport(6, cluster.createIdPrefix()))
+                .awaitSuccess();
+        Path backup = directory.resolve("backup.jsonl.gz");
+        cluster.startCommand("backup --output", backup).awaitSuccess();
+        byte[] text = readCompressed(backup);
+        Path truncated = Files.write(
+                directory.resolve("truncated.jsonl"),
+                new String(text, UTF_8).lines().limit(5).toList());
 
-        Program.Result unstated = cluster.startCommand("import", file).awaitExit();
-        assertThat(unstated.exitCode()).isOne();
-        assertThat(unstated.stderr()).contains("may undo later updates; pass --old-export");
-        cluster.startCommand("import", "--old-export", file).awaitSuccess();
-        assertThat(getPrice(truckId)).isEqualTo(9);
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
+                .isEqualTo("rw-------");
+        assertFails(cluster.startCommand(command, backup), 1, "restore --only-missing");
+        try (TestCluster target = new TestCluster(cluster.distribution, 1)) {
+            assertFails(target.startCommand(command, truncated), 1, "truncated");
+            assertFails(target.startCommand(command, Files.createFile(directory.resolve("empty.jsonl"))), 2, "empty");
+            assertThat(readRows(target.client)).isEmpty();
 
-        cluster.startCommand("import", "--no-old-export", file).awaitSuccess();
-        assertThat(getPrice(truckId)).isEqualTo(2);
+            target.startCommand(command, backup).awaitSuccess();
+            assertThat(readRows(target.client)).containsExactlyInAnyOrderElementsOf(readRows(cluster.client));
+            var query = TestCluster.createQuery(41, -87, 0.01).build();
+            assertThat(target.client.querySkyline(query).getTrucksList())
+                    .isNotEmpty()
+                    .isEqualTo(cluster.client.querySkyline(query).getTrucksList());
+        }
+    }
+
+    /** The positions of the recordings are years old, so they expire on arrival. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void exportOfEveryReleaseRestoresTheTrucksThatItServed(int release) throws IOException {
+        String prefix = cluster.createIdPrefix();
+        List<Truck> expectedTrucks = GoldenExports.parseTrucks(GoldenExports.readFiles(release));
+
+        cluster.startCommand("restore --only-missing", writeExport(release, prefix))
+                .awaitSuccess();
+
+        assertThat(cluster.exportTrucks()).hasSameSizeAs(expectedTrucks);
+        for (Truck expected : expectedTrucks) {
+            Truck restored = cluster.client
+                    .getTruck(prefix + expected.getTruckId())
+                    .orElseThrow()
+                    .getTruck();
+            assertThat(GoldenExports.normalizeTruck(restored).toBuilder()
+                            .setTruckId(expected.getTruckId())
+                            .setExpired(expected.getExpired())
+                            .build())
+                    .isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            export -o           | fleet.jsonl.gz   | {"truck_id"
+            export >            | fleet.jsonl      | {"truck_id"
+            export >            | fleet.NDJSON.gz  | {"truck_id"
+            export -o           | fleet.jsonl.tmp  | {"truck_id"
+            export -o           | fleet.csv.gz     | truck_id,
+            export >            | fleet            | truck_id,
+            backup -o - >       | fleet.jsonl.gz   | {"skyline_backup"
+            """)
+    void fileHasTheFormatOfItsName(String command, String name, String start) throws IOException {
+        cluster.startCommand("import", Files.writeString(directory.resolve("input"), "id,rating\nT,4\n"))
+                .awaitSuccess();
+        Path file = directory.resolve(name);
+
+        startShell(command, file).awaitSuccess();
+
+        assertThat(name.endsWith(".gz") ? readCompressed(file) : Files.readAllBytes(file))
+                .asString(UTF_8)
+                .startsWith(start);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "export -o, fleet.jsonl.zst",
+        "export >, fleet.xlsx",
+        "export -o, fleet.bak",
+        "export --format csv -o, fleet.jsonl",
+        "backup -o, fleet.csv",
+        "backup -o, fleet.tar.gz"
+    })
+    void nameThatSuggestsAnotherFormatIsRefused(String command, String name) {
+        assertFails(startShell(command, directory.resolve(name)), 2, "suggests");
     }
 
     @Test
-    void secondReleasesCsvWithATimeInSecondsAndAFixAtTheOriginRestores() throws IOException {
-        String truckId = cluster.createIdPrefix();
-        Path file = Files.writeString(
-                directory.resolve("old.csv"),
-                CSV_OF_SECOND_RELEASE.formatted(truckId)
-                        + truckId + "-seconds,3.0,4.0,8.0,,1970-01-20T16:13:20Z,41.0,-87.0,1.0,,\n"
-                        + truckId + "-origin,4.0,4.0,8.0,,2023-11-14T22:13:20Z,0.0,0.0,1.0,,\n");
-
-        Program.Result unstated = cluster.startCommand("import", file).awaitExit();
-        assertThat(unstated.stdout()).startsWith("1 applied");
-        assertThat(unstated.stderr().lines()).hasSize(2).allMatch(line -> line.contains("pass --old-export"));
-
-        cluster.startCommand("import", "--old-export", file).awaitSuccess();
-        assertThat(Stream.of("", "-seconds", "-origin").map(suffix -> getPrice(truckId + suffix)))
-                .containsExactly(2.0, 3.0, 4.0);
-    }
-
-    @Test
-    void backupWithTheCutInTheBodyRestores() throws IOException {
-        assertOnlyWholeBackupRestores(cluster.distribution.startProgram(
-                "curl", "-sSf", cluster.getUrls().getFirst() + "/v1/export?cut=body"));
-    }
-
-    @Test
-    void exportSyncsItsFileAndThenItsDirectory() throws IOException {
+    void fileIsSyncedAndThenItsDirectory() throws IOException {
         Path events = directory.resolve("events.jfr");
-        try (ProgressBar progress = new ProgressBar(new PrintWriter(Writer.nullWriter()));
-                Recording recording = new Recording()) {
+        try (Recording recording = new Recording()) {
             recording.enable("jdk.FileForce").withoutThreshold();
             recording.start();
-            new Exporter(cluster.client, FileFormat.JSONL, progress).exportToFile(directory.resolve("backup.jsonl"));
+            new OutputFile(directory.resolve("backup.jsonl")).writeFile(output -> output.write('x'));
             recording.stop();
             recording.dump(events);
         }
@@ -159,46 +147,48 @@ final class BackupIT {
     }
 
     @Test
-    void emptyBackupRestores() throws IOException {
-        assertThat(startImport(List.of()).awaitSuccess()).startsWith("0 applied");
-    }
-
-    @Test
     void exportToStandardOutputByPathKeepsTheFileThatTheShellOpened() throws IOException {
         Path file = Files.writeString(directory.resolve("exports.csv"), "earlier\n");
 
-        cluster.distribution
-                .startProgram(
-                        "bash",
-                        "-c",
-                        "bin/skyline export --url \"$0\" -o /dev/stdout >> \"$1\"",
-                        cluster.getUrls().getFirst(),
-                        file)
-                .awaitSuccess();
+        startShell("export -o /dev/stdout >>", file).awaitSuccess();
 
         assertThat(file).content().startsWith("earlier\ntruck_id,");
     }
 
-    private void assertOnlyWholeBackupRestores(Program export) throws IOException {
-        List<String> lines = export.awaitSuccess().lines().toList();
-
-        Program.Result truncated =
-                startImport(lines.subList(0, lines.size() - 1)).awaitExit();
-
-        assertThat(truncated.exitCode()).isOne();
-        assertThat(truncated.stderr()).contains("lacks its last line");
-        startImport(lines.reversed()).awaitSuccess();
+    /** {@code command} ends with an option or a redirection, which gets {@code file}. */
+    private Program startShell(String command, Path file) {
+        return cluster.distribution.startProgram(
+                "bash",
+                "-c",
+                "SKYLINE_URL=\"$0\" bin/skyline " + command + " \"$1\"",
+                cluster.getUrls().getFirst(),
+                file);
     }
 
-    private double getPrice(String truckId) {
-        return cluster.client.getTruck(truckId).orElseThrow().getTruck().getPricePerMile();
+    /** Writes the recorded JSON Lines export of {@code release}, with {@code prefix} before each id. */
+    private Path writeExport(int release, String prefix) throws IOException {
+        String text = new String(GoldenExports.readFiles(release).get("command.jsonl"), UTF_8);
+        return Files.writeString(
+                directory.resolve("export.jsonl"), text.replace("\"truck_id\":\"", "\"truck_id\":\"" + prefix));
     }
 
-    private Program startOldExportImport(String line) throws IOException {
-        return cluster.startCommand("import", "--old-export", Files.writeString(directory.resolve("old.jsonl"), line));
+    private static void assertFails(Program program, int exitCode, String message) {
+        Program.Result result = program.awaitExit();
+        assertThat(result.stderr()).contains(message);
+        assertThat(result.exitCode()).isEqualTo(exitCode);
     }
 
-    private Program startImport(List<String> lines) throws IOException {
-        return cluster.startCommand("import", Files.write(directory.resolve("backup.jsonl"), lines));
+    private static byte[] readCompressed(Path file) throws IOException {
+        try (var input = new GZIPInputStream(Files.newInputStream(file))) {
+            return input.readAllBytes();
+        }
+    }
+
+    private static List<TruckRow> readRows(SkylineClient client) {
+        try (var pages = client.backupFleet()) {
+            return pages.flatMap(page -> page.getRowsList().stream())
+                    .map(row -> row.toBuilder().clearPositionAgeMs().build())
+                    .toList();
+        }
     }
 }

@@ -18,8 +18,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands that connect to a cluster. */
 @ExtendWith(SharedResources.class)
@@ -137,9 +135,8 @@ final class CommandsIT {
                 .doesNotContain("\033");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"backup.csv", "backup.jsonl"})
-    void exportRestoresTheFleet(String fileName) throws IOException {
+    @Test
+    void csvExportImportsAsTheSameTrucks() throws IOException {
         String prefix = cluster.createIdPrefix();
         Path source = Files.writeString(directory.resolve("source.jsonl"), """
                 {"truck_id": "=PREFIX1", "price_per_mile": 2.125, "rating": 4.5, "hours_left": 8, "equipment": "@van",\
@@ -148,16 +145,16 @@ final class CommandsIT {
                 """.replace("PREFIX", prefix));
         cluster.startCommand("import", source).awaitSuccess();
         List<Update> trucks = cluster.exportTrucks();
-        Path backup = directory.resolve(fileName);
-        cluster.startCommand("export --output", backup).awaitSuccess();
-        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
+        Path export = directory.resolve("fleet.csv");
+        cluster.startCommand("export --output", export).awaitSuccess();
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(export)))
                 .isEqualTo("rw-------");
 
         // The originals' tombstones would hide the restored trucks, so these get new ids.
         cluster.removeAllTrucks();
         String newPrefix = cluster.createIdPrefix();
-        Files.writeString(backup, Files.readString(backup).replace(prefix, newPrefix));
-        cluster.startCommand("import", backup).awaitSuccess();
+        Files.writeString(export, Files.readString(export).replace(prefix, newPrefix));
+        cluster.startCommand("import", export).awaitSuccess();
         assertThat(cluster.exportTrucks())
                 .hasSize(2)
                 .containsExactlyInAnyOrderElementsOf(trucks.stream()
@@ -165,11 +162,7 @@ final class CommandsIT {
                                 .setTruckId(truck.getTruckId().replace(prefix, newPrefix))
                                 .build())
                         .toList());
-        // JSON Lines also holds the tombstones of earlier tests.
-        int updateCount =
-                fileName.endsWith(".csv") ? 2 : Files.readAllLines(backup).size();
-        assertThat(cluster.startCommand("import", backup).awaitSuccess())
-                .startsWith("0 applied, %,d unchanged".formatted(updateCount));
+        assertThat(cluster.startCommand("import", export).awaitSuccess()).startsWith("0 applied, 2 unchanged");
     }
 
     @Test
@@ -199,16 +192,14 @@ final class CommandsIT {
     }
 
     @Test
-    void onlyABackupMayHaveTimesFarAheadOfTheClock() throws IOException {
+    void onlyARestoreMayHaveTimesFarAheadOfTheClock() throws IOException {
         String removal = "{\"truck_id\": \"%s\", \"remove\": true, \"observed_at_ms\": 4000000000000}\n"
                 .formatted(cluster.createIdPrefix());
         Path file = Files.writeString(directory.resolve("future.jsonl"), removal);
         assertThat(cluster.startCommand("import", file).awaitExit().stderr()).contains("at most 5 minutes ahead");
 
-        Files.writeString(file, removal + """
-                {"truck_id": "ID", "rating": 4, "observed_at_ms": 4000000000000, "field_times_ms": {}}
-                """.replace("ID", cluster.createIdPrefix()));
-        assertThat(cluster.startCommand("import", file).awaitSuccess()).startsWith("2 applied");
+        assertThat(cluster.startCommand("restore --only-missing", file).awaitSuccess())
+                .startsWith("1 rows added");
     }
 
     @Test

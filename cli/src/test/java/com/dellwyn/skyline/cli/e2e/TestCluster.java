@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Three node processes, started and stopped with the distribution's command line. */
+/** Node processes, started and stopped with the distribution's command line. */
 final class TestCluster implements AutoCloseable {
     /** The gateway refuses a lower time that looks like epoch seconds, which a restored truck may have. */
     private static final long MIN_REMOVAL_TIME_MS = 10_000_000_000L;
@@ -29,9 +29,15 @@ final class TestCluster implements AutoCloseable {
     final Distribution distribution;
     final Path dataDirectory;
     final SkylineClient client;
+    private final int nodeCount;
     private int prefixCount;
 
     TestCluster(Distribution distribution) throws IOException {
+        this(distribution, 3);
+    }
+
+    TestCluster(Distribution distribution, int nodeCount) throws IOException {
+        this.nodeCount = nodeCount;
         this.distribution = distribution;
         dataDirectory = Files.createTempDirectory(distribution.directory, "cluster");
         startNodes();
@@ -40,7 +46,15 @@ final class TestCluster implements AutoCloseable {
 
     void startNodes() {
         distribution
-                .startSkyline("cluster", "start", "--data-dir", dataDirectory, "--partitions", PARTITION_COUNT)
+                .startSkyline(
+                        "cluster",
+                        "start",
+                        "--data-dir",
+                        dataDirectory,
+                        "--nodes",
+                        nodeCount,
+                        "--partitions",
+                        PARTITION_COUNT)
                 .awaitSuccess();
     }
 

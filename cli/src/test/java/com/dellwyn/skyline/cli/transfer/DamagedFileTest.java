@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
@@ -406,7 +407,8 @@ final class DamagedFileTest {
 
     private static String exportCsv(Update truck) throws IOException {
         var output = new ByteArrayOutputStream();
-        new FleetWriter(FileFormat.CSV, output).writeTrucks(List.of(truck));
+        new FleetWriter(FileFormat.CSV, output)
+                .writePage(ExportPage.newBuilder().addTrucks(truck).build());
         return output.toString(UTF_8);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
@@ -248,7 +249,8 @@ final class TransferFuzzTest {
 
     private static byte[] exportFleet(FileFormat format, List<Update> fleet) throws IOException {
         var output = new ByteArrayOutputStream();
-        new FleetWriter(format, output).writeTrucks(fleet);
+        new FleetWriter(format, output)
+                .writePage(ExportPage.newBuilder().addAllTrucks(fleet).build());
         return output.toByteArray();
     }
 

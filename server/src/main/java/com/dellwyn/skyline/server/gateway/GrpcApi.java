@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.api.BackupPage;
+import com.dellwyn.skyline.api.BackupRequest;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.DrainNodeRequest;
@@ -11,6 +13,8 @@ import com.dellwyn.skyline.api.ExportRequest;
 import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.PackedFrames;
+import com.dellwyn.skyline.api.RestoreRequest;
+import com.dellwyn.skyline.api.RestoreResponse;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
@@ -128,8 +132,23 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     @Override
     public void exportFleet(ExportRequest request, StreamObserver<ExportPage> responses) {
         UnknownFields.requireNone(request);
-        PageWriter writer = new PageWriter((ServerCallStreamObserver<ExportPage>) responses);
-        var _ = ExportPump.copyPages(fleet, pageReads, workers, writer::writePage)
+        sendPages(responses, fleet::openExport);
+    }
+
+    @Override
+    public void backupFleet(BackupRequest request, StreamObserver<BackupPage> responses) {
+        UnknownFields.requireNone(request);
+        sendPages(responses, fleet::openBackup);
+    }
+
+    @Override
+    public void restoreFleet(RestoreRequest request, StreamObserver<RestoreResponse> responses) {
+        sendResult(responses, () -> fleet.restoreFleet(UnknownFields.requireNone(request)));
+    }
+
+    private <P> void sendPages(StreamObserver<P> responses, Supplier<CompletableFuture<Fleet.Export<P>>> opener) {
+        PageWriter<P> writer = new PageWriter<>((ServerCallStreamObserver<P>) responses);
+        var _ = ExportPump.copyPages(opener, pageReads, workers, writer::writePage)
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         responses.onCompleted();
@@ -142,7 +161,7 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     @Override
     public void getStatus(StatusRequest request, StreamObserver<StatusResponse> responses) {
         UnknownFields.requireNone(request);
-        sendResult(responses, admin::getStatus);
+        sendResult(responses, () -> FleetStatus.getStatus(admin, fleet));
     }
 
     @Override
@@ -178,17 +197,17 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     }
 
     /** Turns the readiness of a call into one future per page. */
-    private static final class PageWriter {
-        private final ServerCallStreamObserver<ExportPage> responses;
+    private static final class PageWriter<P> {
+        private final ServerCallStreamObserver<P> responses;
         private volatile CompletableFuture<Boolean> readiness = new CompletableFuture<>();
 
-        PageWriter(ServerCallStreamObserver<ExportPage> responses) {
+        PageWriter(ServerCallStreamObserver<P> responses) {
             this.responses = responses;
             responses.setOnReadyHandler(() -> readiness.complete(true));
             responses.setOnCancelHandler(() -> readiness.cancel(false));
         }
 
-        CompletableFuture<?> writePage(ExportPage page) {
+        CompletableFuture<?> writePage(P page) {
             CompletableFuture<Boolean> next = new CompletableFuture<>();
             readiness = next;
             if (responses.isCancelled()) {

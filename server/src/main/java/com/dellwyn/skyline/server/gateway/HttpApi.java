@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.gateway;
 
-import com.dellwyn.skyline.api.BackupMarkers;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.DrainNodeResponse;
 import com.dellwyn.skyline.api.ExplainRequest;
@@ -91,7 +90,7 @@ final class HttpApi {
         addRoute(server, HttpMethod.POST, "/v1/explain", this::explainTruck);
         addRoute(server, HttpMethod.GET, "/v1/partitions/{partition}/changes", this::getChanges);
         addRoute(server, HttpMethod.GET, "/v1/export", this::exportFleet);
-        addRoute(server, HttpMethod.GET, "/v1/status", (_, _) -> createResponse(admin.getStatus()));
+        addRoute(server, HttpMethod.GET, "/v1/status", (_, _) -> createResponse(FleetStatus.getStatus(admin, fleet)));
         addRoute(server, HttpMethod.POST, "/v1/nodes/{node_id}/drain", this::drainNode);
     }
 
@@ -161,18 +160,17 @@ final class HttpApi {
         }
         context.clearRequestTimeout();
         HttpResponseWriter response = HttpResponse.streaming();
-        BackupMarkers markers = new BackupMarkers();
         AtomicBoolean isStarted = new AtomicBoolean();
-        var _ = ExportPump.copyPages(fleet, pageReads, workers, page -> {
+        var _ = ExportPump.copyPages(fleet::openExport, pageReads, workers, page -> {
                     if (!isStarted.getAndSet(true)) {
                         response.write(createExportHeaders(page, hasCutInBody));
                         if (hasCutInBody) {
-                            response.write(HttpData.ofUtf8(BackupMarkers.formatCutLine(page)));
+                            response.write(HttpData.ofUtf8("{\"cut\":[" + formatCut(page) + "]}\n"));
                         }
                     }
                     byte[] lines =
                             JsonWriter.encodeLines(Iterables.concat(page.getTrucksList(), page.getAbsentTrucksList()));
-                    response.write(HttpData.ofUtf8(markers.markLines(page, new String(lines, StandardCharsets.UTF_8))));
+                    response.write(HttpData.wrap(lines));
                     return response.whenConsumed();
                 })
                 .whenComplete((_, failure) -> {
@@ -235,13 +233,15 @@ final class HttpApi {
     static ResponseHeaders createExportHeaders(ExportPage page, boolean hasCutInBody) {
         ResponseHeadersBuilder headers = ResponseHeaders.builder(HttpStatus.OK).contentType(JSON_LINES);
         if (!hasCutInBody) {
-            headers.add(
-                    "skyline-cut",
-                    page.getCutList().stream().map(String::valueOf).collect(Collectors.joining(",")));
+            headers.add("skyline-cut", formatCut(page));
         }
         return headers.addLong("skyline-truck-count", page.getTotalTruckCount() + page.getTotalAbsentTruckCount())
                 .addLong("skyline-absent-truck-count", page.getTotalAbsentTruckCount())
                 .build();
+    }
+
+    private static String formatCut(ExportPage page) {
+        return page.getCutList().stream().map(String::valueOf).collect(Collectors.joining(","));
     }
 
     private static int parsePathInteger(ServiceRequestContext context, String name) {

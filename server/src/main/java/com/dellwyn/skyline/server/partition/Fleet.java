@@ -1,9 +1,12 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.api.BackupPage;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.RestoreRequest;
+import com.dellwyn.skyline.api.RestoreResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
@@ -20,9 +23,9 @@ import java.util.function.Supplier;
  */
 public interface Fleet {
     /** The fleet at one cut, read one page at a time. */
-    interface Export extends AutoCloseable {
+    interface Export<P> extends AutoCloseable {
         /** Returns the next page, or empty after the last. There is at least one page. */
-        CompletableFuture<Optional<ExportPage>> readPage();
+        CompletableFuture<Optional<P>> readPage();
 
         @Override
         void close();
@@ -59,11 +62,21 @@ public interface Fleet {
         return getChanges(request, (_, read) -> read.get());
     }
 
-    CompletableFuture<Export> openExport();
+    CompletableFuture<Export<ExportPage>> openExport();
+
+    CompletableFuture<Export<BackupPage>> openBackup();
+
+    CompletableFuture<RestoreResponse> restoreFleet(RestoreRequest request);
+
+    /** Returns whether the last {@link #confirmSequences} failed because of an unfinished restore. */
+    default boolean isRestoring() {
+        return false;
+    }
 
     /**
      * Returns for each partition a sequence that covers every update acknowledged before this call, confirmed by a read
-     * index, or -1 if the partition confirmed none within about 1.3 s. Concurrent calls share their messages.
+     * index, or -1 if the partition confirmed none within about 1.3 s. Concurrent calls share their messages. Fails with
+     * UNAVAILABLE during a restore, when no cut may count as fresh.
      */
     CompletableFuture<long[]> confirmSequences();
 

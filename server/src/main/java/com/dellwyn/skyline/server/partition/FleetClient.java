@@ -1,14 +1,19 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.api.BackupPage;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.RestoreRequest;
+import com.dellwyn.skyline.api.RestoreResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.export.ExportPages;
 import com.dellwyn.skyline.server.partition.routing.Confirmation;
 import com.dellwyn.skyline.server.partition.routing.FeedReader;
 import com.dellwyn.skyline.server.partition.routing.Leaders;
@@ -30,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The {@link Fleet} of one gateway, over the peer services of the nodes that host partitions. */
@@ -112,12 +118,24 @@ public final class FleetClient implements Fleet, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Export> openExport() {
-        return startRead(() -> {
-            FleetExport export = new FleetExport(peers, leaders);
-            export.captureCut(views.get().getPartitionCount());
-            return export;
-        });
+    public CompletableFuture<Export<ExportPage>> openExport() {
+        return openPages(pages -> (_, rows) -> pages.buildExportPage(rows));
+    }
+
+    @Override
+    public CompletableFuture<Export<BackupPage>> openBackup() {
+        return openPages(pages -> pages::buildBackupPage);
+    }
+
+    @Override
+    public CompletableFuture<RestoreResponse> restoreFleet(RestoreRequest request) {
+        return startRead(
+                () -> new FleetRestore(peers, leaders, router, views.get().getPartitionCount(), request).executeStep());
+    }
+
+    @Override
+    public boolean isRestoring() {
+        return confirmer.isRestoring();
     }
 
     @Override
@@ -138,6 +156,14 @@ public final class FleetClient implements Fleet, AutoCloseable {
     @Override
     public void close() {
         router.close();
+    }
+
+    private <P> CompletableFuture<Export<P>> openPages(Function<ExportPages, FleetExport.PageBuilder<P>> builder) {
+        return startRead(() -> {
+            FleetCut cut = FleetCut.captureCut(peers, leaders, views.get().getPartitionCount())
+                    .requireNoRestore();
+            return new FleetExport<>(cut, builder.apply(new ExportPages(cut.getCut())), runtime);
+        });
     }
 
     private <T> CompletableFuture<T> startRead(Supplier<T> read) {

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.partition.clock.ClockComparison;
 import com.dellwyn.skyline.server.partition.clock.ClockState;
 import com.dellwyn.skyline.server.partition.clock.PartitionClock;
 import com.dellwyn.skyline.server.partition.clock.PeerClocks;
+import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.handoff.ClaimReader;
 import com.dellwyn.skyline.server.partition.handoff.LeaderTasks;
@@ -21,6 +22,7 @@ import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.Restarts;
 import com.dellwyn.skyline.server.partition.state.RowRange;
 import com.dellwyn.skyline.server.partition.state.Snapshots;
+import com.dellwyn.skyline.server.proto.partition.Capture;
 import com.dellwyn.skyline.server.proto.partition.Claims;
 import com.dellwyn.skyline.server.proto.partition.ClaimsRequest;
 import com.dellwyn.skyline.server.proto.partition.Command;
@@ -217,6 +219,27 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         return isServing()
                 ? getReplica().readLinearizable(() -> reader.apply(state))
                 : CompletableFuture.failedFuture(createNotLeader(partition));
+    }
+
+    /** Blocks. */
+    CapturedPartition captureRows() {
+        return awaitReplica(readLinearizable(current -> new CapturedPartition(current, summarizeState(current))));
+    }
+
+    /** Blocks. Returns what {@link #captureRows} knows of the state, and keeps no row. */
+    Capture captureSummary() {
+        return awaitReplica(readLinearizable(this::summarizeState));
+    }
+
+    private Capture summarizeState(PartitionState current) {
+        return CapturedPartition.summarizeState(current).toBuilder()
+                .setAgeMs(current.getAgeMs() + ageMeter.getUnrecordedMs())
+                .setTimeMs(clock.compareClocks().getTimeMs())
+                .build();
+    }
+
+    boolean isLockedForRestore() {
+        return state.getRestoreGate().isLocked();
     }
 
     /** Blocks. */

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.partition;
 
-import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
@@ -147,6 +146,9 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
                 observer, Tasks.gatherResults(runtime, reads, CONFIRM_TIMEOUT).thenApply(results -> {
                     ConfirmResponse.Builder response = ConfirmResponse.newBuilder();
                     results.forEach(read -> response.putSequences(read.getKey(), read.getValue()));
+                    response.setRestoring(results.stream()
+                            .map(read -> partitions.get(read.getKey()))
+                            .anyMatch(hosted -> hosted != null && hosted.isLockedForRestore()));
                     return response.build();
                 }));
     }
@@ -212,6 +214,11 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
                         .setAppliedSequence(hosted.getAppliedSequence())
                         .build();
             }
+            if (hosted.isServing() && hosted.isLockedForRestore()) {
+                return FeedPage.newBuilder()
+                        .setCoverage(FeedPage.Coverage.RESTORING)
+                        .build();
+            }
             long sequence = hosted.getAppliedSequence();
             if (sequence <= request.getAfter()) {
                 // An empty page says that the reader has every change, which only a confirmed leader knows.
@@ -249,9 +256,12 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
 
     @Override
     public void captureExport(CaptureRequest request, StreamObserver<Capture> observer) {
-        respondBlocking(
-                observer,
-                () -> exports.addCapture(request, readLinearizable(request.getPartition(), CapturedPartition::new)));
+        respondBlocking(observer, () -> {
+            HostedPartition hosted = getPartition(request.getPartition());
+            return request.getSummaryOnly()
+                    ? hosted.captureSummary()
+                    : exports.addCapture(request, hosted.captureRows());
+        });
     }
 
     @Override

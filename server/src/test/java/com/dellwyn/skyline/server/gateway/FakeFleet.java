@@ -1,10 +1,13 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.api.BackupPage;
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.RestoreRequest;
+import com.dellwyn.skyline.api.RestoreResponse;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
@@ -21,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 
 /** Two partitions. The sequence of partition 0 indexes a history of answers, and partition 1 stays at 7. */
@@ -129,22 +133,36 @@ class FakeFleet implements Fleet {
     }
 
     @Override
-    public CompletableFuture<Export> openExport() {
+    public CompletableFuture<Export<BackupPage>> openBackup() {
+        return openPages(_ -> BackupPage.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<RestoreResponse> restoreFleet(RestoreRequest request) {
+        return CompletableFuture.completedFuture(RestoreResponse.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<Export<ExportPage>> openExport() {
+        return openPages(index -> ExportPage.newBuilder()
+                .addAllCut(List.of(sequence, IDLE_SEQUENCE))
+                .addTrucks(Update.newBuilder().setTruckId("T" + index))
+                .setTotalTruckCount(exportPageCount)
+                .build());
+    }
+
+    private <P> CompletableFuture<Export<P>> openPages(IntFunction<P> createPage) {
         openExportCount.incrementAndGet();
-        return CompletableFuture.completedFuture(new Export() {
+        return CompletableFuture.completedFuture(new Export<>() {
             private int pageIndex;
 
             @Override
-            public CompletableFuture<Optional<ExportPage>> readPage() {
+            public CompletableFuture<Optional<P>> readPage() {
                 int index = pageIndex++;
                 if (index == failingExportPageIndex) {
                     return CompletableFuture.failedFuture(Status.UNAVAILABLE.asRuntimeException());
                 }
-                ExportPage page = ExportPage.newBuilder()
-                        .addAllCut(List.of(sequence, IDLE_SEQUENCE))
-                        .addTrucks(Update.newBuilder().setTruckId("T" + index))
-                        .setTotalTruckCount(exportPageCount)
-                        .build();
+                P page = createPage.apply(index);
                 return CompletableFuture.completedFuture(Optional.of(page).filter(_ -> index < exportPageCount));
             }
 

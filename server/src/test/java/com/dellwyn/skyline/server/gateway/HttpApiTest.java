@@ -203,11 +203,11 @@ class HttpApiTest {
     @Test
     void exportsJsonLinesAndNeverTruncatesSilently() throws Exception {
         HttpResponse<String> response = fixture.sendRequest("/v1/export", null);
-        assertThat(response.body().lines()).hasSize(3).endsWith("{\"truck_id\":\"T2\",\"remove\":false\t\t\t }");
+        assertThat(response.body().lines()).hasSize(3).endsWith("{\"truck_id\":\"T2\",\"remove\":false}");
         assertThat(response.headers().firstValue("skyline-cut")).contains("0,7");
 
         HttpResponse<String> withCutLine = fixture.sendRequest("/v1/export?cut=body", null);
-        assertThat(withCutLine.body()).isEqualTo("{\"cut\":[0,7] \t}\n" + response.body());
+        assertThat(withCutLine.body()).isEqualTo("{\"cut\":[0,7]}\n" + response.body());
         assertThat(withCutLine.headers().firstValue("skyline-cut")).isEmpty();
         assertError("/v1/export?cut=trailer", null, 400, "INVALID_ARGUMENT", "trailer");
 

@@ -421,7 +421,7 @@ class FleetClientTest {
     /** Returns all pages, merged. */
     private ExportPage exportFleet() {
         ExportPage.Builder merged = ExportPage.newBuilder();
-        try (Fleet.Export export = gateway.openExport().join()) {
+        try (Fleet.Export<ExportPage> export = gateway.openExport().join()) {
             for (Optional<ExportPage> page = export.readPage().join();
                     page.isPresent();
                     page = export.readPage().join()) {

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResult;
@@ -57,7 +58,7 @@ class FleetReadTest {
     void refusesANinthExportUntilOneIsClosed() {
         try (var cluster = new PartitionCluster(directory, List.of(List.of(1), List.of(1)))) {
             FleetClient gateway = cluster.createGateway();
-            List<Fleet.Export> exports =
+            List<Fleet.Export<ExportPage>> exports =
                     Stream.generate(() -> gateway.openExport().join()).limit(8).toList();
 
             assertThatThrownBy(gateway.openExport()::join).hasMessageContaining("RESOURCE_EXHAUSTED: 8 exports");

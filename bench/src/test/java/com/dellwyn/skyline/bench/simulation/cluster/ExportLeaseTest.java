@@ -2,6 +2,7 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.Simulation;
@@ -19,7 +20,7 @@ final class ExportLeaseTest {
             cluster.start();
             Fleet killedGateway = cluster.getNode(1).getFleet();
             Fleet liveGateway = cluster.getNode(3).getFleet();
-            Fleet.Export idleExport =
+            Fleet.Export<ExportPage> idleExport =
                     runUntilDone(simulation, liveGateway.openExport()).join();
             for (int index = 1; index < MAX_EXPORT_COUNT; index++) {
                 assertThat(runUntilDone(simulation, killedGateway.openExport())).isCompleted();
@@ -32,7 +33,7 @@ final class ExportLeaseTest {
             idleExport.close();
 
             // Closing idleExport alone would admit only one of these.
-            Fleet.Export nextExport =
+            Fleet.Export<ExportPage> nextExport =
                     runUntilDone(simulation, liveGateway.openExport()).join();
             assertThat(runUntilDone(simulation, liveGateway.openExport())).isCompleted();
             simulation.runFor(Duration.ofSeconds(40));

@@ -125,7 +125,7 @@ final class SimulatedGateway extends SkylineGrpc.SkylineImplBase {
 
     private ExportPage readAllPages() {
         ExportPage.Builder merged = ExportPage.newBuilder();
-        try (Fleet.Export export = fleet.openExport().join()) {
+        try (Fleet.Export<ExportPage> export = fleet.openExport().join()) {
             for (Optional<ExportPage> page = export.readPage().join();
                     page.isPresent();
                     page = export.readPage().join()) {

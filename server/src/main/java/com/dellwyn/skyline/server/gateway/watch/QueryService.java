@@ -137,6 +137,10 @@ public final class QueryService implements AutoCloseable {
 
     /** Returns OK, or the reason why this gateway cannot keep the freshness promise yet. */
     public Status checkReadiness() {
+        if (!isClosing && services.fleet().isRestoring()) {
+            // The restore must reach this gateway, also through a load balancer and after a restart.
+            return Status.OK;
+        }
         return isClosing
                 ? WatchLoop.SHUTDOWN_STATUS
                 : services.readiness()

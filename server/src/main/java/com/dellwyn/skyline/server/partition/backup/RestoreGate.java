@@ -19,12 +19,13 @@ public final class RestoreGate {
     public static final Status RESTORING = Status.UNAVAILABLE.withDescription(
             "the cluster serves no request until its restore has finished; if the restore was interrupted, repeat it");
 
-    private RestoreState state = RestoreState.getDefaultInstance();
+    private volatile RestoreState state = RestoreState.getDefaultInstance();
 
     public static boolean isLocked(RestoreState state) {
         return !state.getRestoreId().isEmpty() && !state.getFinished();
     }
 
+    /** Thread-safe. */
     public boolean isLocked() {
         return isLocked(state);
     }

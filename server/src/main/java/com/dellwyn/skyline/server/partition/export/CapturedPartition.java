@@ -15,7 +15,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,33 +39,45 @@ public final class CapturedPartition {
     private @Nullable SpillFile spillFile;
 
     public CapturedPartition(PartitionState state) {
+        this(state, summarizeState(state));
+    }
+
+    public CapturedPartition(PartitionState state, Capture summary) {
+        this.summary = summary;
         RowTable trucks = state.getTrucks();
         view = trucks.openView();
         slotCount = trucks.getSlotCount();
+        for (Handoff handoff : state.getHandoffs().listOutgoing()) {
+            handoff.getTruckIdsList().forEach(id -> targetsByFrozenSlot.put(trucks.findSlot(id), handoff.getPeer()));
+        }
+    }
+
+    /** Sets all but the age and the time, which only a leader knows. */
+    public static Capture summarizeState(PartitionState state) {
+        RowTable trucks = state.getTrucks();
         Capture.Builder capture = Capture.newBuilder()
                 .setSequence(state.getSequence())
                 .putAllDependencies(state.copyDependencies())
                 .setTruckCount(trucks.getTruckCount())
-                .setAbsentTruckCount(trucks.getRowCount() - trucks.getTruckCount());
+                .setAbsentTruckCount(trucks.getRowCount() - trucks.getTruckCount())
+                .setNewestSentAtMs(state.getNewestSendTimeMs())
+                .setRestore(state.getRestoreGate().getState());
         for (Handoff handoff : state.getHandoffs().listOutgoing()) {
-            List<Integer> frozenSlots =
-                    handoff.getTruckIdsList().stream().map(trucks::findSlot).toList();
-            int truckCount = (int) frozenSlots.stream()
-                    .filter(slot -> Rows.isTruck(trucks.getRow(slot)))
+            int truckCount = (int) handoff.getTruckIdsList().stream()
+                    .filter(id -> Rows.isTruck(trucks.getRow(trucks.findSlot(id))))
                     .count();
-            frozenSlots.forEach(slot -> targetsByFrozenSlot.put(slot, handoff.getPeer()));
-            if (!frozenSlots.isEmpty()) {
+            if (handoff.getTruckIdsCount() > 0) {
                 capture.addFrozen(Capture.FrozenTrucks.newBuilder()
                         .setTarget(handoff.getPeer())
                         .setFreezeSequence(handoff.getFreezeSequence())
                         .setTruckCount(truckCount)
-                        .setAbsentTruckCount(frozenSlots.size() - truckCount));
+                        .setAbsentTruckCount(handoff.getTruckIdsCount() - truckCount));
             }
         }
         for (Handoff handoff : state.getHandoffs().listIncoming()) {
             capture.putAdoptedFreezeSequences(handoff.getPeer(), handoff.getFreezeSequence());
         }
-        summary = capture.build();
+        return capture.build();
     }
 
     public Capture getSummary() {

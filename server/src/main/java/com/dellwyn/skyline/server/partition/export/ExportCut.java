@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.export;
 
+import com.dellwyn.skyline.server.partition.backup.RestoreGate;
 import com.dellwyn.skyline.server.proto.partition.Capture;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,16 @@ public final class ExportCut {
             });
         }
         return lagging;
+    }
+
+    /** Returns the captures by partition. */
+    public List<Capture> getCaptures() {
+        return captures;
+    }
+
+    /** Returns whether the cut may hold only a part of a restore. */
+    public boolean hasLockedPartition() {
+        return captures.stream().anyMatch(capture -> RestoreGate.isLocked(capture.getRestore()));
     }
 
     public List<Long> getSequences() {

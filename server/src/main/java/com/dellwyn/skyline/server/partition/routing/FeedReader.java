@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Quantity;
 import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.model.Statuses;
+import com.dellwyn.skyline.server.partition.backup.RestoreGate;
 import com.dellwyn.skyline.server.partition.feed.FeedBlocks;
 import com.dellwyn.skyline.server.partition.routing.Leaders.Answer;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
@@ -125,6 +126,7 @@ public final class FeedReader {
                             request,
                             "may have lost trucks and updates in a forced recovery at sequence %d, which no change shows. Start again from an export"
                                     .formatted(page.getThrough()));
+                case RESTORING -> throw RestoreGate.RESTORING.asRuntimeException();
                 case EXPIRED -> isExpired = true;
                 default -> missingNodeIds.add(nodeId);
             }

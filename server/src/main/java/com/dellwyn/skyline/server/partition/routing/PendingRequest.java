@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** The results of one client request so far. After construction, only the router's thread uses it. */
 final class PendingRequest {
@@ -39,13 +40,6 @@ final class PendingRequest {
     private static final Status SEND_TIME_REFUSED = Status.UNKNOWN.withDescription(
             "first_sent_at_ms of this update or an earlier one of its truck is too far from the cluster's clock to tell"
                     + " whether an earlier attempt was applied");
-    private static final Status BACKUP_TOO_OLD = Statuses.createInvalidArgument(
-                    "observed_at_ms is older than the removals that this cluster remembers, so the truck may have been removed"
-                            + " since its export; restore into an empty cluster, or send it without field_times_ms")
-            .getStatus();
-    private static final Status NOT_NEWEST = Statuses.createInvalidArgument(
-                    "must_be_newest is true, but the update would change a truck whose newest time is at least observed_at_ms")
-            .getStatus();
 
     /** Callers encode a larger response off the router's thread. */
     private static final int MAX_INLINE_RESULT_COUNT = 256;
@@ -65,6 +59,11 @@ final class PendingRequest {
 
     /** Validates {@code request}, and groups its valid updates by truck. */
     PendingRequest(UpdateRequest request, NodeRuntime runtime) {
+        this(request, index -> UpdateValidator.validateUpdate(request, index), runtime);
+    }
+
+    /** {@code validator} returns the stored form of the update at an index. */
+    PendingRequest(UpdateRequest request, IntFunction<FieldUpdate> validator, NodeRuntime runtime) {
         this.runtime = runtime;
         startNanos = runtime.getMonotonicNs();
         startWallTimeMs = runtime.getWallTime().toEpochMilli();
@@ -77,7 +76,7 @@ final class PendingRequest {
             truckIds[index] = update.getTruckId();
             try {
                 ByteString id = UpdateValidator.validateId(update.getTruckId());
-                FieldUpdate stored = UpdateValidator.validateUpdate(request, index);
+                FieldUpdate stored = validator.apply(index);
                 PendingTruck truck = trucksById.get(update.getTruckId());
                 if (truck == null) {
                     truck = new PendingTruck(this, id);
@@ -111,8 +110,6 @@ final class PendingRequest {
             case CLOCK_UNCONFIRMED -> setError(index, describeUnconfirmedClock(reply));
             case NO_MEMORY -> setError(index, NO_MEMORY);
             case FORGOTTEN -> setError(index, FORGOTTEN);
-            case BACKUP_TOO_OLD -> setError(index, BACKUP_TOO_OLD);
-            case NOT_NEWEST -> setError(index, NOT_NEWEST);
             case SEND_TIME_REFUSED ->
                 setResult(
                         index,
@@ -124,9 +121,12 @@ final class PendingRequest {
     }
 
     private static Status describeTimeAhead(FieldUpdate update, BatchReply reply) {
-        return Statuses.createInvalidArgument(
-                        "observed_at_ms is %d, but must be in [0, %d], at most 5 minutes ahead of the server"
-                                .formatted(update.getTimeMs(), reply.getClockTimeMs() + ClockRules.MAX_CLOCK_LEAD_MS))
+        long newestMs = ClockRules.getNewestTimeMs(update);
+        return Statuses.createInvalidArgument("%s is %d, but must be in [0, %d], at most 5 minutes ahead of the server"
+                        .formatted(
+                                newestMs == update.getTimeMs() ? "observed_at_ms" : "a time of field_times_ms",
+                                newestMs,
+                                reply.getClockTimeMs() + ClockRules.MAX_CLOCK_LEAD_MS))
                 .getStatus();
     }
 

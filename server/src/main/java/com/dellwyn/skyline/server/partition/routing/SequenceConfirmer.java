@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.routing;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.backup.RestoreGate;
 import com.dellwyn.skyline.server.proto.partition.ConfirmRequest;
 import com.dellwyn.skyline.server.proto.partition.ConfirmResponse;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -37,7 +38,7 @@ public final class SequenceConfirmer {
 
     private static final Duration LIVE_LEADER_DURATION = Duration.ofSeconds(2);
 
-    private record Reply(int nodeId, List<Integer> partitions, Map<Integer, Long> sequences) {}
+    private record Reply(int nodeId, List<Integer> partitions, Map<Integer, Long> sequences, boolean isRestoring) {}
 
     private final NodeRuntime runtime;
     private final Peers peers;
@@ -50,6 +51,7 @@ public final class SequenceConfirmer {
 
     private CompletableFuture<long[]> latestRound = CompletableFuture.completedFuture(new long[0]);
     private boolean isLatestRoundOpen;
+    private volatile boolean isRestoring;
 
     public SequenceConfirmer(Peers peers, Supplier<ClusterView> views, Leaders leaders) {
         runtime = peers.getRuntime();
@@ -83,6 +85,11 @@ public final class SequenceConfirmer {
         return batchConfirmations.findConfirmation(views.get().getPartitionCount());
     }
 
+    /** Returns whether the last round failed because a partition is locked for a restore. */
+    public boolean isRestoring() {
+        return isRestoring;
+    }
+
     public boolean isLiveLeader(int nodeId) {
         Long timeNanos = confirmationTimesNanos.get(nodeId);
         return timeNanos != null && runtime.getMonotonicNs() - timeNanos < LIVE_LEADER_DURATION.toNanos();
@@ -95,6 +102,7 @@ public final class SequenceConfirmer {
         Map<Integer, Integer> askedNodeIds = new HashMap<>();
         Queue<Reply> replies = new ConcurrentLinkedQueue<>();
         boolean hasFailure = false;
+        boolean hasLockedPartition = false;
         while (runtime.getMonotonicNs() - startNanos < ROUND_TIMEOUT.toNanos()) {
             List<Integer> partitions = IntStream.range(0, sequences.length)
                     .filter(partition -> sequences[partition] == UNCONFIRMED)
@@ -116,6 +124,7 @@ public final class SequenceConfirmer {
                 if (reply.sequences().values().stream().anyMatch(sequence -> sequence != UNCONFIRMED)) {
                     confirmationTimesNanos.merge(reply.nodeId(), startNanos, Math::max);
                 }
+                hasLockedPartition |= reply.isRestoring();
                 for (int partition : reply.partitions()) {
                     sequences[partition] =
                             Math.max(sequences[partition], reply.sequences().getOrDefault(partition, UNCONFIRMED));
@@ -126,6 +135,10 @@ public final class SequenceConfirmer {
                     }
                 }
             }
+        }
+        isRestoring = hasLockedPartition;
+        if (hasLockedPartition) {
+            throw RestoreGate.RESTORING.asRuntimeException();
         }
         return sequences;
     }
@@ -149,7 +162,8 @@ public final class SequenceConfirmer {
                     replies.add(new Reply(
                             nodeId,
                             asked,
-                            response.map(ConfirmResponse::getSequencesMap).orElse(Map.of())));
+                            response.map(ConfirmResponse::getSequencesMap).orElse(Map.of()),
+                            response.map(ConfirmResponse::getRestoring).orElse(false)));
                     LockSupport.unpark(roundThread);
                 }));
     }

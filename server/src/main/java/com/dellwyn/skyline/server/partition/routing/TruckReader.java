@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition.routing;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.backup.RestoreGate;
 import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
@@ -78,6 +79,7 @@ public final class TruckReader {
                     next = atOwner.setPartition(response.getRedirect().getOwner())
                             .setGrant(response.getRedirect().getGrant())
                             .build();
+                case RESTORING -> throw RestoreGate.RESTORING.asRuntimeException();
                 case RESULT_NOT_SET -> next = atDirectory;
             }
         }

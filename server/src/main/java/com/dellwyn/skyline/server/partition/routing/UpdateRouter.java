@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Statuses;
+import com.dellwyn.skyline.server.partition.backup.RestoreGate;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
@@ -32,6 +33,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -116,13 +118,18 @@ public final class UpdateRouter implements AutoCloseable {
 
     /** Validates {@code request} on the calling thread. Throws if it is refused as a whole. */
     public CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request) {
+        return applyUpdates(request, index -> UpdateValidator.validateUpdate(request, index));
+    }
+
+    /** {@code validator} returns the stored form of the update at an index. */
+    public CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request, IntFunction<FieldUpdate> validator) {
         int updateCount = request.getUpdatesCount();
         checkUpdateCount(updateCount);
         if (updateCount == 0) {
             return CompletableFuture.completedFuture(UpdateResponse.getDefaultInstance());
         }
         admission.admitUpdates(updateCount);
-        PendingRequest pending = new PendingRequest(request, runtime);
+        PendingRequest pending = new PendingRequest(request, validator, runtime);
         synchronized (arrivals) {
             if (isClosed) {
                 throw CLOSED.asRuntimeException();
@@ -288,7 +295,9 @@ public final class UpdateRouter implements AutoCloseable {
             onFailedAttempt(
                     nodeId, batch, Status.fromCodeValue(reply.getErrorCode()).withDescription(reply.getErrorMessage()));
         } else if (outbox.removeBatch(batch)) {
-            confirmer.recordCommit(nodeId, batch, reply.getResult().getSequence());
+            if (!reply.getResult().getRestoring()) {
+                confirmer.recordCommit(nodeId, batch, reply.getResult().getSequence());
+            }
             onResult(batch, reply);
             if (outbox.hasQueuedTrucks()) {
                 pacer.requestFlush();
@@ -338,8 +347,6 @@ public final class UpdateRouter implements AutoCloseable {
                     || outcome == Outcome.TIME_AHEAD
                     || outcome == Outcome.CLOCK_UNCONFIRMED
                     || outcome == Outcome.SEND_TIME_REFUSED
-                    || outcome == Outcome.BACKUP_TOO_OLD
-                    || outcome == Outcome.NOT_NEWEST
                     || (outcome == Outcome.NO_MEMORY && !truck.isLookup)) {
                 int endIndex = outcomeIndex + batch.message.getOperations(index).getUpdatesCount();
                 for (; outcomeIndex < endIndex; outcomeIndex++) {
@@ -372,6 +379,7 @@ public final class UpdateRouter implements AutoCloseable {
             }
             case NOT_REGISTERED -> onNotRegistered(truck);
             case NO_MEMORY -> truck.failRemaining(PendingRequest.NO_MEMORY);
+            case RESTORING -> truck.failRemaining(RestoreGate.RESTORING);
             case IN_HANDOFF -> retryAfterHandoff(truck, partition);
             // The truck has more updates, or the attempt that committed had its operation withdrawn.
             default -> getOutbox(partition).addTruck(truck);

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.routing;
 
 import com.dellwyn.skyline.api.FieldTimes;
+import com.dellwyn.skyline.api.TruckRow;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
@@ -8,14 +9,17 @@ import com.dellwyn.skyline.server.model.Equipment;
 import com.dellwyn.skyline.server.model.Quantity;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.state.Field;
+import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.RestoredRow;
 import com.dellwyn.skyline.server.proto.partition.UpdateId;
 import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.grpc.Status;
@@ -93,17 +97,13 @@ public final class UpdateValidator {
         if (update.hasFirstSentAtMs() && !update.hasUpdateNumber()) {
             throw Statuses.createInvalidArgument("update_number is missing, but first_sent_at_ms requires it");
         }
-        if (update.getMustBeNewest() && !update.hasObservedAtMs()) {
-            throw Statuses.createInvalidArgument("observed_at_ms is missing, but must_be_newest requires it");
-        }
         if (update.getExpired() && update.getFixesCount() == 0) {
             throw Statuses.createInvalidArgument("expired is true, so the update must have the fixes that are expired");
         }
 
-        FieldUpdate.Builder stored =
-                FieldUpdate.newBuilder().setRemove(update.getRemove()).setMustBeNewest(update.getMustBeNewest());
+        FieldUpdate.Builder stored = FieldUpdate.newBuilder().setRemove(update.getRemove());
         if (update.hasObservedAtMs()) {
-            // An export restores whatever the clocks say. FutureTimes keeps its times from blocking the truck.
+            // An exported update may have a time in seconds or a fix at 0,0, which early releases accepted.
             stored.setTimeMs(
                     update.hasFieldTimesMs()
                             ? validateExportedTime("observed_at_ms", update.getObservedAtMs())
@@ -132,6 +132,27 @@ public final class UpdateValidator {
             stored.setTimes(validateFieldTimes(update, UpdateRules.getFieldMask(stored.build())));
         }
         return stored.build();
+    }
+
+    /** Returns {@code row} as an update. The caller adds the {@code restore_id} and the time of the backup. */
+    public static FieldUpdate validateRow(TruckRow row) {
+        Update update = row.getUpdate();
+        var _ = validateId(update.getTruckId());
+        if (!update.hasObservedAtMs() || !update.hasFieldTimesMs() || update.hasUpdateNumber()) {
+            throw Statuses.createInvalidArgument(
+                    "a restored row must have observed_at_ms and field_times_ms, and no update_number");
+        }
+        if (!row.getUnknownFields().isEmpty() || !update.getUnknownFields().isEmpty()) {
+            throw Statuses.createInvalidArgument("a restored row has fields that the cluster's version does not know");
+        }
+        RestoredRow.Builder restored = RestoredRow.newBuilder()
+                .setVersion(validateRange("version", row.getVersion(), 0, Formats.MAX_RESTORED_VERSION))
+                .setPositionAgeMs(validateExportedTime("position_age_ms", row.getPositionAgeMs()));
+        if (row.hasAssignedAfterMs()) {
+            restored.setAssignedAfterMs(
+                    validateRange("assigned_after_ms", row.getAssignedAfterMs(), Rows.NEVER_MS, Rows.MAX_TIME_MS));
+        }
+        return validateUpdate(update).toBuilder().setRestored(restored).build();
     }
 
     /** Returns the id of {@code update}, which has an {@code update_number}. */
@@ -180,7 +201,8 @@ public final class UpdateValidator {
         return validateRange(name, timeMs, 0, Rows.MAX_TIME_MS);
     }
 
-    private static long validateRange(String name, long value, long minimum, long maximum) {
+    @CanIgnoreReturnValue
+    public static long validateRange(String name, long value, long minimum, long maximum) {
         if (value < minimum || value > maximum) {
             throw Statuses.createInvalidArgument(
                     "%s is %d, but must be in [%d, %d]".formatted(name, value, minimum, maximum));
@@ -213,11 +235,7 @@ public final class UpdateValidator {
                 .setRemovalMs(
                         times.hasRemoval()
                                 ? validateExportedTime("field_times_ms.removal", times.getRemoval())
-                                : Rows.NEVER_MS)
-                .setLoweredMs(validateExportedTime("field_times_ms.lowered", times.getLowered()));
-        if (times.hasUpperBound()) {
-            stored.setUpperBoundMs(validateExportedTime("field_times_ms.upper_bound", times.getUpperBound()));
-        }
+                                : Rows.NEVER_MS);
         if (times.hasExpiredRemoval()) {
             stored.setRemovalExpired(true)
                     .setRemovalMs(validateExportedTime("field_times_ms.expired_removal", times.getExpiredRemoval()));

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.CommandOrBuilder;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 
 /** What the clock of a log entry may decide. See docs/dev/clocks.md. */
@@ -22,14 +23,24 @@ public final class ClockRules {
 
     /** Returns APPLIED if the clock of {@code command} allows {@code update}, and otherwise TIME_AHEAD or CLOCK_UNCONFIRMED. */
     static Outcome admitUpdate(FieldUpdate update, Command command) {
-        // An export restores whatever the clocks say.
-        boolean isAhead = !update.hasTimes() && update.getTimeMs() > command.getTimeMs() + MAX_CLOCK_LEAD_MS;
+        if (update.hasRestored()) {
+            // A backup may hold any time, but the age of its positions needs the clock.
+            return isUnconfirmed(command) ? Outcome.CLOCK_UNCONFIRMED : Outcome.APPLIED;
+        }
+        boolean isAhead = getNewestTimeMs(update) > command.getTimeMs() + MAX_CLOCK_LEAD_MS;
         if (isUnconfirmed(command)) {
             return isAhead || !update.hasTimeMs() ? Outcome.CLOCK_UNCONFIRMED : Outcome.APPLIED;
         }
         return isAhead && command.getClockStatus() == ClockStatus.CLOCK_STATUS_CONFIRMED
                 ? Outcome.TIME_AHEAD
                 : Outcome.APPLIED;
+    }
+
+    /** Returns 0 for an update without a time. */
+    public static long getNewestTimeMs(FieldUpdate update) {
+        return update.hasTimes()
+                ? Math.max(update.getTimeMs(), Longs.max(UpdateRules.getAllTimesMs(update)))
+                : update.getTimeMs();
     }
 
     /** Returns whether the {@code time_ms} of {@code command} is only a lower bound of the real time. */

@@ -24,9 +24,6 @@ public final class CurrentRules implements FormatRules {
     /** The formats that expired removals did so after at least this much of a partition's age. */
     private static final long MIN_EXPIRED_REMOVAL_AGE_MS = Duration.ofHours(24).toMillis();
 
-    /** More than the changes that one truck can have had in a lost part of a log, whatever the clock says. */
-    private static final long VERSION_SKIP = 1L << 32;
-
     private final PartitionState state;
     private HashedRemovals hashedRemovals;
 
@@ -72,7 +69,7 @@ public final class CurrentRules implements FormatRules {
         FencePeer fence = entry.getFencePeer();
         if (fence.getRepairSequence() > state.getRestarts().getFencedSequence(fence.getPeer())) {
             // Every partition commits this fence, and may own a truck that the lost entries had updated.
-            state.raiseMinVersion(Math.max(state.getMinVersion() + VERSION_SKIP, entry.getTimeMs() * 1_000));
+            state.raiseMinVersion(RestoredRows.computeUnusedVersion(entry));
         }
         return this;
     }
@@ -94,6 +91,9 @@ public final class CurrentRules implements FormatRules {
 
     @Override
     public byte[] applyUpdate(byte[] row, FieldUpdate update) {
+        if (update.hasRestored()) {
+            return RestoredRows.restoreRow(row, false, update, command, state);
+        }
         byte[] next = update.hasTimeMs() ? applyTimedUpdate(row, update) : applyUntimedUpdate(row, update);
         long sentAtMs = update.getId().getFirstSentAtMs();
         if (update.hasId() && sentAtMs > Rows.getSendTimeMs(row) && admitSendTime(update.getId())) {
@@ -129,6 +129,9 @@ public final class CurrentRules implements FormatRules {
 
     @Override
     public RowChange decideUpdate(byte[] row, boolean isFirstRow, FieldUpdate update, boolean isRepeated) {
+        if (update.hasRestored()) {
+            return new RowChange(RestoredRows.restoreRow(row, isFirstRow, update, command, state), null);
+        }
         return new RowChange(isRepeated ? row : applyUpdate(row, update), null);
     }
 

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Operation;
+import com.dellwyn.skyline.server.proto.partition.RestoredRow;
 import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
@@ -17,6 +18,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 public final class Formats {
     /** The version in which log entries and snapshots are written. The package {@code migration} reads the earlier ones. */
     public static final int VERSION = 7;
+
+    /** Leaves room for later versions below the overflow. */
+    public static final long MAX_RESTORED_VERSION = 1L << 62;
 
     private Formats() {}
 
@@ -66,6 +70,9 @@ public final class Formats {
                 if (update.hasTimes()) {
                     checkTimes(update.getTimes());
                 }
+                if (update.hasRestored()) {
+                    checkRestoredRow(update);
+                }
                 checkRange("price", update.getPrice(), 0, Criteria.MAX_PRICE);
                 checkRange("rating", update.getRating(), 0, Criteria.MAX_RATING);
                 checkRange("hours", update.getHours(), 0, Criteria.MAX_HOURS);
@@ -75,6 +82,15 @@ public final class Formats {
                 checkArgument(fixBytes % Rows.FIX_BYTES == 0, "fixes length %s is not a multiple of 16", fixBytes);
             }
         }
+    }
+
+    private static void checkRestoredRow(FieldUpdate update) {
+        RestoredRow restored = update.getRestored();
+        checkArgument(update.hasTimes() && !update.hasId(), "a restored row must have times and no id");
+        checkRange("version", restored.getVersion(), 0, MAX_RESTORED_VERSION);
+        checkRange("position_age_ms", restored.getPositionAgeMs(), 0, Rows.MAX_TIME_MS);
+        checkRange("position_age_time_ms", restored.getPositionAgeTimeMs(), 0, Rows.MAX_TIME_MS);
+        checkRange("assigned_after_ms", restored.getAssignedAfterMs(), Rows.NEVER_MS, Rows.MAX_TIME_MS);
     }
 
     private static void checkTimes(UpdateTimes times) {

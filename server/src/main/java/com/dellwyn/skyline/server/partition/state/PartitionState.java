@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.state;
 
+import com.dellwyn.skyline.server.partition.backup.RestoreGate;
 import com.dellwyn.skyline.server.partition.state.FormatRules.RowChange;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Command;
@@ -17,6 +18,8 @@ import com.dellwyn.skyline.server.proto.partition.ReadTruckRequest;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckResponse;
 import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.proto.partition.Relocate;
+import com.dellwyn.skyline.server.proto.partition.RestoreState;
+import com.dellwyn.skyline.server.proto.partition.RestoreStep;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
@@ -39,6 +42,7 @@ public final class PartitionState {
     private final Handoffs handoffs = new Handoffs(trucks, pointers);
     private final Directory directory;
     private final Restarts restarts = new Restarts();
+    private final RestoreGate restoreGate = new RestoreGate();
     private final Map<Integer, Long> dependencies = new TreeMap<>();
     private FormatRules rules;
     private long sequence;
@@ -95,6 +99,7 @@ public final class PartitionState {
                 }
             }
             case FINISH_REPAIR -> finishRepair(command.getFinishRepair(), effects);
+            case RESTORE -> applyRestoreStep(command, effects);
             case STEP_NOT_SET -> throw new IllegalArgumentException("command at index " + index + " has no step");
         }
         effects.dependencies
@@ -109,6 +114,9 @@ public final class PartitionState {
     public ReadTruckResponse readTruck(ReadTruckRequest request) {
         ByteString id = request.getTruckId();
         ReadTruckResponse.Builder response = ReadTruckResponse.newBuilder().setSequence(sequence);
+        if (restoreGate.isLocked()) {
+            return response.setRestoring(true).build();
+        }
         int slot = trucks.findSlot(id);
         if (slot != RowTable.NO_SLOT) {
             byte[] row = trucks.getRow(slot);
@@ -225,6 +233,10 @@ public final class PartitionState {
         return restarts;
     }
 
+    public RestoreGate getRestoreGate() {
+        return restoreGate;
+    }
+
     public Map<Integer, Long> copyDependencies() {
         return Map.copyOf(dependencies);
     }
@@ -244,6 +256,9 @@ public final class PartitionState {
         header.addAllWriters(writers.copyStates(ageMs)).setWriterWatermarkMs(writers.getWatermarkMs());
         rules.saveTo(header);
         restarts.saveTo(header);
+        if (!restoreGate.getState().equals(RestoreState.getDefaultInstance())) {
+            header.setRestore(restoreGate.getState());
+        }
         return header.build();
     }
 
@@ -259,6 +274,23 @@ public final class PartitionState {
         writers.raiseWatermark(header.getWriterWatermarkMs());
         rules.restoreFrom(header);
         restarts.restoreFrom(header);
+        restoreGate.setState(header.getRestore());
+    }
+
+    private void applyRestoreStep(Command command, Effects effects) {
+        RestoreStep step = command.getRestore();
+        // A truck that was created after the cut may have left for a partition that is already locked.
+        boolean isEmpty = trucks.getRowCount() == 0
+                && handoffs.listOutgoing().stream()
+                        .allMatch(handoff -> handoff.getFreezeSequence() <= step.getEmptySequence());
+        if (!restoreGate.applyStep(step, isEmpty, sequence)) {
+            effects.refusal = "partition %d refuses the step %s of a restore".formatted(partition, step.getKind());
+        } else if (step.getKind() != RestoreStep.Kind.UNLOCK) {
+            writers.raiseWatermark(step.hasWriterWatermarkMs() ? step.getWriterWatermarkMs() : command.getTimeMs());
+            if (step.getKind() != RestoreStep.Kind.PREPARE) {
+                raiseMinVersion(RestoredRows.computeUnusedVersion(command));
+            }
+        }
     }
 
     /** A directory's own repair finds the same owners as that of the source. */
@@ -296,8 +328,10 @@ public final class PartitionState {
     }
 
     private BatchResult executeBatch(UpdateBatch batch, Command command, Effects effects) {
-        BatchResult.Builder result =
-                BatchResult.newBuilder().setNumber(batch.getNumber()).setSequence(sequence);
+        BatchResult.Builder result = BatchResult.newBuilder()
+                .setNumber(batch.getNumber())
+                .setSequence(sequence)
+                .setRestoring(restoreGate.isLocked());
         for (Operation operation : batch.getOperationsList()) {
             if (operation.getUpdatesCount() > 0) {
                 executeUpdates(operation, batch.getForbidsGrowth(), command, result, effects);
@@ -332,6 +366,10 @@ public final class PartitionState {
 
     /** Adds an outcome and returns true if this partition cannot now update the truck in {@code slot}. */
     private boolean refuseUpdates(Operation operation, int slot, BatchResult.Builder result) {
+        if (!restoreGate.admitsUpdate(operation.getUpdates(0).getRestored().getRestoreId())) {
+            result.addOutcomes(Outcome.RESTORING);
+            return true;
+        }
         if (slot == RowTable.NO_SLOT && !directory.provesAbsence(operation.getTruckId(), operation.getGrant())) {
             addRedirect(result, directory.findForwarding(operation.getTruckId()), Outcome.NOT_OWNER);
             return true;
@@ -383,7 +421,7 @@ public final class PartitionState {
             }
             byte[] next = change.row();
             boolean isApplied = Rows.getVersion(next) != Rows.getVersion(row);
-            if (isApplied) {
+            if (isApplied && !update.hasRestored()) {
                 raiseVersion(next);
             }
             if (next != row && slot == RowTable.NO_SLOT) {
@@ -477,7 +515,7 @@ public final class PartitionState {
     private void expireTombstones(ExpireTombstones expiry, Effects effects) {
         for (Ownership truck : expiry.getTrucksList()) {
             int slot = trucks.findSlotAtEpoch(truck);
-            if (slot != RowTable.NO_SLOT && !handoffs.isLocked(slot)) {
+            if (slot != RowTable.NO_SLOT && !handoffs.isLocked(slot) && !restoreGate.isLocked()) {
                 directory.expireTombstone(slot, rules, effects);
             }
         }

@@ -1,0 +1,269 @@
+package com.dellwyn.skyline.bench.simulation.cluster;
+
+import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.createPosition;
+import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.createTruck;
+import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.createUpdate;
+import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.listStates;
+import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.recordBackup;
+import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.api.BackupPage;
+import com.dellwyn.skyline.api.BackupSummary;
+import com.dellwyn.skyline.api.FieldTimes;
+import com.dellwyn.skyline.api.Truck;
+import com.dellwyn.skyline.api.TruckRow;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.server.simulation.SeedRunner;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a restored cluster knows of its trucks, and that no backup undoes an update. */
+final class RestoredStateTest {
+    private static final int TTL_SECONDS = 300;
+
+    @Test
+    void positionAgeCarriesOverPlusTheTimeSinceTheBackup() {
+        BackupPage backup = recordBackup(source -> {
+            source.requireApplied(createTruck("silent").setObservedAtMs(1));
+            source.simulation.runFor(Duration.ofMinutes(2));
+            source.requireApplied(createTruck("recent").setObservedAtMs(1));
+            source.simulation.runFor(Duration.ofMinutes(1));
+        });
+        SeedRunner.runSeed(2, simulation -> {
+            var target = new RestoredCluster(simulation, policy -> policy.setPositionTtlSeconds(TTL_SECONDS));
+            target.shiftClocks(Duration.ofMillis(backup.getSummary().getTakenAtMs() + 150_000 - target.getTimeMs()));
+            target.restoreBackup(backup);
+
+            assertThat(isExpired(target, "silent")).isTrue();
+            simulation.runFor(Duration.ofSeconds(75));
+            assertThat(isExpired(target, "recent")).isFalse();
+            simulation.runFor(Duration.ofSeconds(15 + TTL_SECONDS / 10));
+            assertThat(isExpired(target, "recent")).isTrue();
+        });
+    }
+
+    @Test
+    void positionOfAnExportIsAsOldAsItsTimeUnlessThatIsACounter() {
+        runScenario(target -> {
+            long monthAgoMs = target.getTimeMs() - Duration.ofDays(30).toMillis();
+            target.restoreBackup(createExport(
+                    createTruck("silent").setObservedAtMs(monthAgoMs),
+                    createTruck("recent").setObservedAtMs(target.getTimeMs()),
+                    createTruck("counter").setObservedAtMs(7)));
+
+            assertThat(List.of("silent", "recent", "counter"))
+                    .filteredOn(truckId -> isExpired(target, truckId))
+                    .containsExactly("silent");
+        });
+    }
+
+    /** The first cluster may have applied any number of updates after the backup. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noVersionOfTheFirstClusterIsUsedAgain(boolean onlyMissing) {
+        BackupPage backup = recordBackup(source -> source.requireApplied(
+                createTruck("T"), createPosition("T"), createTruck("removed"), createRemoval("removed")));
+        runScenario(target -> {
+            long startMs = target.getTimeMs();
+            if (onlyMissing) {
+                target.restoreMissing(backup);
+            } else {
+                target.restoreBackup(backup);
+                assertThat(target.getTruck("T").getVersion()).isEqualTo(2);
+            }
+            target.requireApplied(createPosition("T"), createTruck("removed"));
+
+            assertThat(target.takeBackup().getRowsList())
+                    .hasSize(2)
+                    .allMatch(row -> row.getVersion() >= 1_000 * startMs);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"backup", "export", "only-missing"})
+    void retryFromBeforeTheBackupDoesNotApplyAgain(String kind) {
+        UpdateRequest.Builder attempt = UpdateRequest.newBuilder().setWriterId(7);
+        BackupPage backup = recordBackup(source -> {
+            // A client's clock may be ahead. An export does not record that.
+            long sentAtMs = source.getTimeMs() + (kind.equals("export") ? 0 : 3_600_000);
+            attempt.addUpdates(createTruck("T").setUpdateNumber(0).setFirstSentAtMs(sentAtMs));
+            assertThat(source.applyRequest(attempt).getApplied()).isTrue();
+            source.requireApplied(createUpdate("T").setPricePerMile(9));
+        });
+        runScenario(target -> {
+            target.shiftClocks(Duration.ofMinutes(1));
+            switch (kind) {
+                case "backup" -> target.restoreBackup(backup);
+                case "export" -> target.restoreBackup(createExport(backup.getRows(0).getUpdate().toBuilder()));
+                default -> target.restoreMissing(backup);
+            }
+
+            var refusal = target.applyRequest(attempt);
+            assertThat(refusal.getError().getCode()).isEqualTo("UNKNOWN");
+            assertThat(target.getTruck("T").getTruck().getPricePerMile()).isEqualTo(9);
+            attempt.getUpdatesBuilder(0).setUpdateNumber(1).setFirstSentAtMs(refusal.getClusterTimeMs());
+            assertThat(target.applyRequest(attempt).getApplied()).isTrue();
+        });
+    }
+
+    @Test
+    void onlyMissingAddsRowsAndMissingFieldsAndReplacesNothing() {
+        BackupPage backup = recordBackup(source -> {
+            for (String truckId : List.of("lost", "live", "incomplete", "removed", "moved-after-removal")) {
+                source.requireApplied(createTruck(truckId).setEquipment("van").setObservedAtMs(900));
+            }
+            source.requireApplied(createRemoval("lost-removal").setObservedAtMs(900));
+            source.requireApplied(createTruck("removed-in-backup"), createRemoval("removed-in-backup"));
+            source.requireApplied(createUpdate("removed-in-backup")
+                    .setPricePerMile(1)
+                    .setRating(1)
+                    .setHoursLeft(1));
+        });
+        runScenario(target -> {
+            target.requireApplied(
+                    createTruck("live").setPricePerMile(7).setObservedAtMs(5),
+                    createUpdate("incomplete").setPricePerMile(7).setObservedAtMs(5),
+                    createRemoval("removed").setObservedAtMs(5),
+                    createRemoval("moved-after-removal").setObservedAtMs(5),
+                    createPosition("moved-after-removal").setObservedAtMs(6),
+                    createPosition("removed-in-backup"));
+            List<TruckRow> untouchedRows = listStates(target.takeBackup()).stream()
+                    .filter(row -> !row.getUpdate().getTruckId().equals("incomplete"))
+                    .toList();
+
+            target.restoreMissing(backup);
+
+            List<TruckRow> rows = listStates(target.takeBackup());
+            assertThat(rows).containsAll(untouchedRows).hasSize(backup.getRowsCount());
+            assertThat(target.getTruck("incomplete").getTruck())
+                    .extracting(Truck::getPricePerMile, Truck::getRating, Truck::getEquipment)
+                    .containsExactly(7.0, 4.0, "van");
+            assertThat(target.getTruck("lost").getTruck().getEquipment()).isEqualTo("van");
+            assertThat(target.applyUpdate(createTruck("lost-removal").setObservedAtMs(899))
+                            .getApplied())
+                    .isFalse();
+            target.restoreMissing(backup);
+            assertThat(listStates(target.takeBackup())).isEqualTo(rows);
+        });
+    }
+
+    @Test
+    void oldBackupRestoresNoReplacedValueOfAnIncompleteTruck() {
+        runScenario(target -> {
+            target.requireApplied(createUpdate("T").setPricePerMile(2));
+            BackupPage backup = target.takeBackup();
+            target.requireApplied(createUpdate("T").setPricePerMile(3));
+
+            target.assertRefused(backup, "0 trucks and 1 removed or incomplete");
+            target.restoreMissing(backup);
+            target.requireApplied(createPosition("T").setRating(4).setHoursLeft(8));
+            assertThat(target.getTruck("T").getTruck().getPricePerMile()).isEqualTo(3);
+        });
+    }
+
+    /** Some exports of earlier releases lack removals. */
+    @Test
+    void olderBackupRestoresNoRemovedTruckInAClusterThatWasRestoredSince() {
+        runScenario(target -> {
+            target.restoreBackup(createExport(createTruck("kept").setObservedAtMs(5)));
+
+            target.assertRefused(
+                    createExport(
+                            createTruck("kept").setObservedAtMs(5),
+                            createTruck("removed").setObservedAtMs(5)),
+                    "1 trucks and 0 removed or incomplete");
+            assertThat(target.getReadCode("removed")).isEqualTo(Status.Code.NOT_FOUND);
+        });
+    }
+
+    /** A cluster with the wrong times, as from a copy of the disks, is refused, and a new one gets the corrected ones. */
+    @Test
+    void backupFromAfterTheCorrectionOfAClockNeverLosesToWrongTimes() {
+        BackupPage backup = recordBackup(source -> {
+            assignWrongTime(source, Duration.ofMinutes(2));
+            source.requireApplied(createUpdate("T").setPricePerMile(7).setObservedAtMs(source.getTimeMs()));
+        });
+        runScenario(copy -> {
+            assignWrongTime(copy, Duration.ofMinutes(2));
+            copy.shiftClocks(Duration.ofHours(1));
+            copy.assertRefused(backup, "1 trucks");
+        });
+        runScenario(target -> {
+            target.restoreBackup(backup);
+            assertThat(target.getTruck("T").getTruck().getPricePerMile()).isEqualTo(7);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {120, 86_400})
+    void backupFromAClockThatWasAheadUndoesAndBlocksNoUpdate(int leadSeconds) {
+        BackupPage backup = recordBackup(source -> assignWrongTime(source, Duration.ofSeconds(leadSeconds)));
+        runScenario(target -> {
+            target.requireApplied(createUpdate("T").setPricePerMile(7).setObservedAtMs(target.getTimeMs()));
+            target.assertRefused(backup, "--only-missing");
+            target.restoreMissing(backup);
+            assertThat(target.getTruck("T").getTruck().getPricePerMile()).isEqualTo(7);
+
+            target.simulation.runFor(Duration.ofSeconds(5));
+            target.requireApplied(createUpdate("T").setRating(1).setObservedAtMs(target.getTimeMs()));
+        });
+        runScenario(target -> {
+            target.restoreBackup(backup);
+            target.simulation.runFor(Duration.ofSeconds(5));
+            target.requireApplied(createUpdate("T").setRating(1).setObservedAtMs(target.getTimeMs()));
+        });
+    }
+
+    @Test
+    void timeOfATrackerThatWasAheadStillSupersedesAfterARestore() {
+        BackupPage backup = recordBackup(
+                source -> source.requireApplied(createTruck("T").setObservedAtMs(source.getTimeMs() + 120_000)));
+        runScenario(target -> {
+            target.restoreBackup(backup);
+            target.simulation.runFor(Duration.ofSeconds(5));
+
+            assertThat(target.applyUpdate(createUpdate("T").setRating(1).setObservedAtMs(target.getTimeMs())))
+                    .matches(result -> !result.getApplied() && !result.hasError());
+        });
+    }
+
+    @Test
+    void updateWithFieldTimesMayNotBeFarAheadOfTheClock() {
+        runScenario(target -> assertThat(target.applyUpdate(createTruck("T")
+                                .setObservedAtMs(5)
+                                .setFieldTimesMs(FieldTimes.newBuilder().setRating(target.getTimeMs() + 400_000)))
+                        .getError()
+                        .getCode())
+                .isEqualTo("INVALID_ARGUMENT"));
+    }
+
+    /** Creates truck T while all clocks are ahead by {@code lead}, and then corrects them. */
+    private static void assignWrongTime(RestoredCluster cluster, Duration lead) {
+        cluster.shiftClocks(lead);
+        cluster.requireApplied(createTruck("T"));
+        cluster.shiftClocks(lead.negated());
+    }
+
+    private static boolean isExpired(RestoredCluster cluster, String truckId) {
+        return cluster.getTruck(truckId).getTruck().getExpired();
+    }
+
+    private static Update.Builder createRemoval(String truckId) {
+        return createUpdate(truckId).setRemove(true);
+    }
+
+    private static BackupPage createExport(Update.Builder... trucks) {
+        BackupPage.Builder export =
+                BackupPage.newBuilder().setSummary(BackupSummary.newBuilder().setRowCount(trucks.length));
+        for (Update.Builder truck : trucks) {
+            export.addRows(TruckRow.newBuilder().setUpdate(truck.mergeFieldTimesMs(FieldTimes.getDefaultInstance())));
+        }
+        return export.build();
+    }
+}

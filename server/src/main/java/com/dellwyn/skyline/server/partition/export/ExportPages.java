@@ -1,0 +1,69 @@
+package com.dellwyn.skyline.server.partition.export;
+
+import com.dellwyn.skyline.api.BackupPage;
+import com.dellwyn.skyline.api.BackupSummary;
+import com.dellwyn.skyline.api.ExportPage;
+import com.dellwyn.skyline.api.TruckRow;
+import com.dellwyn.skyline.server.partition.state.Field;
+import com.dellwyn.skyline.server.partition.state.RowMessages;
+import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.proto.partition.Capture;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** Converts the rows of one cut to the pages of the API. Thread-safe. */
+public final class ExportPages {
+    private final List<Capture> captures;
+    private final BackupSummary summary;
+
+    public ExportPages(ExportCut cut) {
+        captures = cut.getCaptures();
+        summary = BackupSummary.newBuilder()
+                .addAllCut(cut.getSequences())
+                // A leader whose clock is unconfirmed reports a lower bound.
+                .setTakenAtMs(findMaximum(Capture::getTimeMs))
+                .setRowCount(cut.countTrucks() + cut.countAbsentTrucks())
+                .setTruckCount(cut.countTrucks())
+                .setNewestSentAtMs(findMaximum(Capture::getNewestSentAtMs))
+                .build();
+    }
+
+    public ExportPage buildExportPage(List<byte[]> rows) {
+        ExportPage.Builder page = ExportPage.newBuilder()
+                .addAllCut(summary.getCutList())
+                .setTotalTruckCount(summary.getTruckCount())
+                .setTotalAbsentTruckCount(summary.getRowCount() - summary.getTruckCount());
+        for (byte[] row : rows) {
+            if (Rows.isTruck(row)) {
+                page.addTrucks(RowMessages.toUpdate(row));
+            } else {
+                page.addAbsentTrucks(RowMessages.toUpdate(row));
+            }
+        }
+        return page.build();
+    }
+
+    public BackupPage buildBackupPage(int partition, List<byte[]> rows) {
+        long ageMs = captures.get(partition).getAgeMs();
+        BackupPage.Builder page = BackupPage.newBuilder().setSummary(summary);
+        rows.forEach(row -> page.addRows(toTruckRow(row, ageMs)));
+        return page.build();
+    }
+
+    /** {@code ageMs} is the age of the partition that stores {@code row}. */
+    public static TruckRow toTruckRow(byte[] row, long ageMs) {
+        TruckRow.Builder message =
+                TruckRow.newBuilder().setUpdate(RowMessages.toUpdate(row)).setVersion(Rows.getVersion(row));
+        if (Field.FIXES.isIn(Rows.getFieldMask(row))) {
+            message.setPositionAgeMs(Math.max(0, ageMs - Rows.getPositionAgeMs(row)));
+        }
+        if (Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG)) {
+            message.setAssignedAfterMs(Rows.getVerifiedTimeMs(row));
+        }
+        return message.build();
+    }
+
+    private long findMaximum(ToLongFunction<Capture> value) {
+        return captures.stream().mapToLong(value).max().orElse(0);
+    }
+}

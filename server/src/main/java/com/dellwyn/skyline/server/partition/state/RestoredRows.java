@@ -1,0 +1,87 @@
+package com.dellwyn.skyline.server.partition.state;
+
+import static com.dellwyn.skyline.server.partition.state.Rows.NEVER_MS;
+
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.RestoredRow;
+
+/** Stores the rows of a backup. It adds only what a partition lacks, and compares no time with a stored one. */
+final class RestoredRows {
+    /** No truck changes this often in a millisecond, so the time yields a version above those of a lost history. */
+    private static final long VERSIONS_PER_MS = 1_000;
+
+    private RestoredRows() {}
+
+    static long computeUnusedVersion(Command command) {
+        return command.getTimeMs() * VERSIONS_PER_MS;
+    }
+
+    /** Returns the row after {@code update}, which is {@code row} itself if nothing changes. */
+    static byte[] restoreRow(
+            byte[] row, boolean isFirstRow, FieldUpdate update, Command command, PartitionState state) {
+        RestoredRow restored = update.getRestored();
+        boolean onlyMissing = restored.getRestoreId().isEmpty();
+        // The values that a removed truck has kept must not complete it.
+        if (!isFirstRow && !(onlyMissing && isIncomplete(row) && !update.getRemove())) {
+            return row;
+        }
+        byte[] previous = onlyMissing ? row : Rows.createEmptyRow(Rows.getId(row), Rows.getVersion(row));
+        FieldUpdate missing = isFirstRow ? update : selectMissingFields(update, Rows.getFieldMask(row));
+        byte[] next = UpdateRules.mergeUpdate(previous, missing, command.getTimeMs(), state.getAgeMs());
+        if (next == previous) {
+            return row;
+        }
+        long minVersion = onlyMissing || restored.getVersion() == 0
+                ? Math.max(state.getMinVersion(), computeUnusedVersion(command))
+                : 0;
+        Rows.setVersion(next, Math.max(Rows.getVersion(next), Math.max(restored.getVersion(), minVersion)));
+        if (Rows.getTimeMs(next, Field.FIXES) != Rows.getTimeMs(previous, Field.FIXES)) {
+            restorePositionAge(next, restored, command, state);
+        }
+        long verifiedMs = restored.hasAssignedAfterMs()
+                ? restored.getAssignedAfterMs()
+                : FutureTimes.findVerifiedTimeMs(missing, command.getTimeMs());
+        Rows.setVerifiedTimeMs(next, Math.max(Rows.getVerifiedTimeMs(previous), verifiedMs));
+        if (restored.hasAssignedAfterMs()) {
+            Rows.setFlag(next, Rows.CLOCK_TIME_FLAG, true);
+        }
+        return next;
+    }
+
+    private static void restorePositionAge(byte[] row, RestoredRow restored, Command command, PartitionState state) {
+        if (restored.hasPositionAgeTimeMs()) {
+            long sinceBackupMs = Math.max(0, command.getTimeMs() - restored.getPositionAgeTimeMs());
+            long positionAgeMs = Math.min(restored.getPositionAgeMs() + sinceBackupMs, Rows.MAX_TIME_MS);
+            Rows.setPositionAgeMs(row, state.getAgeMs() - positionAgeMs);
+        } else {
+            state.createPositionExpiry(command.getPositionTtlMs()).recordArrival(row, command.getTimeMs());
+        }
+    }
+
+    private static boolean isIncomplete(byte[] row) {
+        return !Rows.isTruck(row) && Rows.getRemovalTimeMs(row) == NEVER_MS;
+    }
+
+    /** Returns the fields of {@code update} that are not in {@code storedMask}, without its removal and its full update. */
+    private static FieldUpdate selectMissingFields(FieldUpdate update, int storedMask) {
+        FieldUpdate.Builder missing = update.toBuilder();
+        missing.getTimesBuilder()
+                .setFullUpdateMs(NEVER_MS)
+                .setRemovalMs(NEVER_MS)
+                .clearRemovalExpired();
+        for (Field field : Field.ALL) {
+            if (field.isIn(storedMask)) {
+                var _ = switch (field) {
+                    case PRICE_PER_MILE -> missing.clearPrice();
+                    case RATING -> missing.clearRating();
+                    case HOURS_LEFT -> missing.clearHours();
+                    case FIXES -> missing.clearFixes().clearExpired();
+                    case EQUIPMENT -> missing.clearEquipment();
+                    case AVAILABLE -> missing.clearAvailable();
+                };
+            }
+        }
+        return missing.build();
+    }
+}
