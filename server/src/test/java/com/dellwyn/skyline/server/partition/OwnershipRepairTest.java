@@ -20,6 +20,7 @@ import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Claims;
 import com.dellwyn.skyline.server.proto.partition.ClaimsRequest;
 import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.FencePeer;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
@@ -125,6 +126,24 @@ class OwnershipRepairTest implements RemotePartitions {
         new OwnershipRepair(partition, this, claimReader, PARTITION_COUNT, repairPermits).repairOwnership();
 
         assertThat(freePermitCounts).containsOnly(PARTITION_COUNT - 1);
+    }
+
+    /** Each partition would otherwise retry a settlement with each other one until that has finished its repair. */
+    @Test
+    void handoffsThatARepairHasEndedNeedNoSettlement() {
+        random = new Random(0);
+        hasFaults = false;
+        partitions.forEach(Partition::truncateLog);
+        partitions.forEach(partition -> partitions.forEach(peer -> partition.applyCommand(Command.newBuilder()
+                .setFencePeer(FencePeer.newBuilder()
+                        .setPeer(peer.number)
+                        .setRepairSequence(peer.state.getRestarts().getRepairSequence())))));
+        repairOwnership(partitions.getFirst());
+        sentSteps.clear();
+
+        finishHandoffs(partitions.getFirst());
+
+        assertThat(sentSteps).isEmpty();
     }
 
     @Override

@@ -72,6 +72,9 @@ public final class HandoffProtocol {
             }
             if (handoff.getReleaseSequence() == 0) {
                 adoptAndRelease(handoff, progress.adopt());
+            } else if (handoff.getReleaseSequence() == handoff.getFreezeSequence()) {
+                // A repair has ended the handoff, and does so on both sides.
+                settledFreezeSequences.put(target, handoff.getFreezeSequence());
             } else {
                 settleHandoff(handoff);
             }
