@@ -183,7 +183,7 @@ class StandingQuery:
             subscription.revision += 1
             subscription.queries_by_revision[subscription.revision] = self._query
             subscription.next_move_ms = now_ms + _MOVE_TIMEOUT_MS
-            move = {**self._query, "clear_limits": True, "clear_window": True}
+            move: dict[str, object] = {**self._query, "clear_limits": True, "clear_window": True}
             self._watcher.send_query_command("move", subscription.query_id, move)
 
     def _apply_answer(self, answer: Answer, frame: WatchFrame) -> None:
