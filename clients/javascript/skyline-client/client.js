@@ -2,8 +2,10 @@
 /** @import {ClientOptions} from "./gateways.js" */
 /** @import {ExplainResponse, Query, SkylineRequest, SkylineResponse, StatusResponse} from "./messages.js" */
 /** @import {TruckResponse, Update, UpdateResult} from "./messages.js" */
+/** @import {HoldRequest} from "./messages.js" */
 /** @import {QueryListener} from "./standing-query.js" */
 import { Gateways, createClosedError } from "./gateways.js";
+import { holdTruck, releaseHold } from "./holds.js";
 import { StandingQuery } from "./standing-query.js";
 import { UpdateWriter } from "./update-writer.js";
 import { Watcher } from "./watcher.js";
@@ -83,6 +85,23 @@ export class SkylineClient {
     return this.#gateways
       .callWithRetries("/v1/truck", { truck_id: truckId })
       .catch((error) => (isAbsentTruck(error) ? undefined : Promise.reject(error)));
+  }
+
+  /**
+   * Books a truck, or extends or confirms its hold. After UNKNOWN, repeat the request or release its `hold_id`. Any other
+   * failure means that this call has changed nothing.
+   * @param {HoldRequest} request
+   */
+  holdTruck(request) {
+    return holdTruck(this.#gateways, request);
+  }
+
+  /**
+   * Ends only this `hold_id`, also if its hold has not arrived yet.
+   * @param {Pick<HoldRequest, "truck_id" | "hold_id">} hold
+   */
+  releaseHold(hold) {
+    return releaseHold(this.#gateways, hold);
   }
 
   /** @returns {Promise<StatusResponse>} */

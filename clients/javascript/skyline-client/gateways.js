@@ -128,8 +128,9 @@ export class Gateways {
    * Makes an idempotent call, with retries until the timeout.
    * @param {string} path
    * @param {object} [message] The body of a POST request.
+   * @param {(error: SkylineError) => boolean} [allowsRetry] Is asked before each retry.
    */
-  async callWithRetries(path, message) {
+  async callWithRetries(path, message, allowsRetry = () => true) {
     const body = message && encodeMessage(message);
     const deadlineMs = performance.now() + this.timeoutMs;
     let timeoutCount = 0;
@@ -144,6 +145,9 @@ export class Gateways {
           throw error;
         }
         await new Promise((resolve) => setTimeout(resolve, backoffMs));
+        if (!allowsRetry(/** @type {SkylineError} */ (error))) {
+          throw error;
+        }
       }
     }
   }

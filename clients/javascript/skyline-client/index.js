@@ -1,5 +1,6 @@
 export { SkylineClient } from "./client.js";
 export { SkylineError } from "./errors.js";
+export { createHoldId } from "./holds.js";
 export { StandingQuery } from "./standing-query.js";
 export { computeScore } from "./window.js";
 export * from "./messages.js";

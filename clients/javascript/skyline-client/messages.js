@@ -13,6 +13,7 @@
  * @property {string} [equipment]
  * @property {boolean} available
  * @property {boolean} expired
+ * @property {boolean} [held]
  */
 
 /**
@@ -36,9 +37,25 @@
  * @property {boolean} [applied]
  * @property {string[]} [missing_fields]
  * @property {boolean} [removed]
+ * @property {boolean} [expired]
  * @property {boolean} [partly_superseded]
  * @property {number} [cluster_time_ms] For the client library.
  * @property {ApiError} [error]
+ */
+
+/**
+ * @typedef {object} HoldRequest
+ * @property {string} truck_id
+ * @property {string} hold_id From `createHoldId`, for each new hold.
+ * @property {number} [ttl_seconds] Without it, the hold lasts until its release.
+ * @property {number} [max_price_per_mile]
+ */
+
+/**
+ * @typedef {object} HoldResponse
+ * @property {string} truck_id
+ * @property {number} partition
+ * @property {number} sequence
  */
 
 /**

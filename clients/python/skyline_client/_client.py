@@ -5,13 +5,14 @@ from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Self, cast
 
+from . import _holds
 from ._errors import SkylineError
 from ._gateways import Gateways
 from ._standing_query import StandingQuery
 from ._update_writer import UpdateWriter
 from ._watcher import Watcher
 from ._window import WINDOW_FIELDS
-from .messages import ExplainResponse, Query, SkylineResponse, TruckResponse, Update, UpdateResult
+from .messages import ExplainResponse, HoldResponse, Query, SkylineResponse, TruckResponse, Update, UpdateResult
 
 # These bound the memory of apply_updates, and its pauses of the event loop.
 _MAX_PENDING_UPDATE_COUNT = 40_000
@@ -106,6 +107,23 @@ class SkylineClient:
             if error.code == "NOT_FOUND" and error.message.startswith("truck_id "):
                 return None
             raise
+
+    async def hold_truck(
+        self, truck_id: str, hold_id: str, *, ttl_seconds: float | None = None, max_price_per_mile: float | None = None
+    ) -> HoldResponse:
+        """Books a truck, or extends or confirms its hold. Draw each new hold_id at random, as uuid.uuid4().hex.
+
+        Without ttl_seconds, the hold lasts until its release. After UNKNOWN or a cancellation, repeat the call or
+        release hold_id. Any other failure means that this call has changed nothing.
+        """
+        options = {"ttl_seconds": ttl_seconds, "max_price_per_mile": max_price_per_mile}
+        return await _holds.hold_truck(
+            self._gateways, truck_id, hold_id, {name: value for name, value in options.items() if value is not None}
+        )
+
+    async def release_hold(self, truck_id: str, hold_id: str) -> HoldResponse:
+        """Ends only hold_id, also if its hold has not arrived yet."""
+        return await _holds.release_hold(self._gateways, truck_id, hold_id)
 
     async def get_status(self) -> dict[str, Any]:
         return cast(dict[str, Any], await self._gateways.call_with_retries("/v1/status"))

@@ -3,7 +3,7 @@ import json
 import random
 import ssl
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import aiohttp
@@ -105,8 +105,13 @@ class Gateways:
             code = {401: "UNAUTHENTICATED", 403: "PERMISSION_DENIED"}.get(cause.status, "UNAVAILABLE")
             raise SkylineError(code, f"{url}/v1/watch failed with HTTP status {cause.status}") from cause
 
-    async def call_with_retries(self, path: str, message: Mapping[str, object] | None = None) -> Any:
-        """Makes an idempotent call. With a message it is a POST request."""
+    async def call_with_retries(
+        self,
+        path: str,
+        message: Mapping[str, object] | None = None,
+        allow_retry: Callable[[SkylineError], bool] = lambda _: True,
+    ) -> Any:
+        """Makes an idempotent call. With a message it is a POST request. allow_retry is asked before each retry."""
         body = None if message is None else encode_message(message)
         deadline = time.monotonic() + self.timeout_seconds
         attempt_count = 0
@@ -120,7 +125,9 @@ class Gateways:
                 delay_seconds = self.find_retry_delay_seconds(error.code, attempt_count, deadline)
                 if delay_seconds is None:
                     raise
-            await asyncio.sleep(delay_seconds)
+                await asyncio.sleep(delay_seconds)
+                if not allow_retry(error):
+                    raise
 
     def find_retry_delay_seconds(self, code: str, attempt_count: int, deadline: float) -> float | None:
         """Returns None if the failure is final."""

@@ -22,6 +22,7 @@ class Truck(TypedDict):
     equipment: NotRequired[str]
     available: bool
     expired: bool
+    held: NotRequired[bool]
 
 
 class Update(TypedDict, total=False):
@@ -50,6 +51,7 @@ class UpdateResult(TypedDict, total=False):
     applied: bool
     missing_fields: list[str]
     removed: bool
+    expired: bool
     partly_superseded: bool
     cluster_time_ms: int
     error: ApiError
@@ -60,6 +62,12 @@ class ScoreWeights(TypedDict, total=False):
     rating: float
     hours_left: float
     distance_miles: float
+
+
+class HoldResponse(TypedDict):
+    truck_id: str
+    partition: int
+    sequence: int
 
 
 class Query(TypedDict, total=False):

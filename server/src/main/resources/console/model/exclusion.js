@@ -2,7 +2,7 @@
 import { formatInteger, formatProbability } from "./columns.js";
 
 /** With one of these the gateway reports a probability of 0, so the threshold is not a cause. */
-const INELIGIBLE_EXCLUSIONS = ["equipment", "unavailable", "expired"];
+const INELIGIBLE_EXCLUSIONS = ["equipment", "unavailable", "expired", "held"];
 const MAX_DIGIT_COUNT = 17;
 
 /**
@@ -26,6 +26,7 @@ export function describeVerdict({ truck, probability, in_answer, exclusions }, q
     equipment: `its equipment is ${truck.equipment ?? "not set"}, but the query asks for ${query.equipment}`,
     unavailable: "it is not available",
     expired: "its position has expired",
+    held: "it is held for a load",
   };
   const isIneligible = exclusions.some((exclusion) => INELIGIBLE_EXCLUSIONS.includes(exclusion));
   const causes = exclusions.filter((exclusion) => !isIneligible || exclusion !== "threshold");

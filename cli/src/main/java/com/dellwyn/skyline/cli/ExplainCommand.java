@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "explain", description = "Why not this truck? Print its probability and the trucks that beat it.")
 final class ExplainCommand extends ClientCommand {
     /** With one of these the gateway reports a probability of 0, so the threshold is not a cause. */
-    private static final List<String> INELIGIBLE_EXCLUSIONS = List.of("equipment", "unavailable", "expired");
+    private static final List<String> INELIGIBLE_EXCLUSIONS = List.of("equipment", "unavailable", "expired", "held");
 
     @Parameters(paramLabel = "TRUCK_ID", description = "The truck to explain.")
     String truckId = "";

@@ -43,6 +43,8 @@ public final class Main {
             QueryCommand.class,
             WatchCommand.class,
             ExplainCommand.class,
+            HoldCommand.class,
+            ReleaseCommand.class,
             ImportCommand.class,
             ExportCommand.class,
             BackupCommand.class,

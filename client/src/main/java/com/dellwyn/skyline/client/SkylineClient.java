@@ -11,7 +11,10 @@ import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.ExportRequest;
 import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.HoldRequest;
+import com.dellwyn.skyline.api.HoldResponse;
 import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.ReleaseRequest;
 import com.dellwyn.skyline.api.RestoreRequest;
 import com.dellwyn.skyline.api.RestoreResponse;
 import com.dellwyn.skyline.api.SkylineGrpc.SkylineBlockingStub;
@@ -37,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -140,6 +144,29 @@ public final class SkylineClient implements AutoCloseable {
         }
     }
 
+    /**
+     * Books a truck, or extends or confirms its hold. Draw each new {@code hold_id} at random, as from {@link
+     * java.util.UUID#randomUUID}. After UNKNOWN, repeat the request or release that id. Any other failure means that this call
+     * has changed nothing.
+     */
+    public HoldResponse holdTruck(HoldRequest request) {
+        Utf8Fields.requireEncodable("truck_id", request.getTruckId());
+        Utf8Fields.requireEncodable("hold_id", request.getHoldId());
+        var attempts = new HoldAttempts(request, new ElapsedClock(System::nanoTime, System::currentTimeMillis));
+        try {
+            return callWithRetries(attempts::sendAttempt, attempts::mayRetry);
+        } catch (StatusRuntimeException e) {
+            throw attempts.settleFailure(e, this::releaseHold);
+        }
+    }
+
+    /** Ends only the request's {@code hold_id}, also if its hold has not arrived yet. */
+    public HoldResponse releaseHold(ReleaseRequest request) {
+        Utf8Fields.requireEncodable("truck_id", request.getTruckId());
+        Utf8Fields.requireEncodable("hold_id", request.getHoldId());
+        return callWithRetries(stub -> stub.releaseHold(request));
+    }
+
     /** Returns one page of the changes of {@code partition} whose sequence is greater than {@code after}. */
     public ChangesResponse getChanges(int partition, long after) {
         var request = ChangesRequest.newBuilder()
@@ -212,6 +239,11 @@ public final class SkylineClient implements AutoCloseable {
     }
 
     private <T> T callWithRetries(Function<SkylineBlockingStub, T> call) {
+        return callWithRetries(call, () -> true);
+    }
+
+    /** {@code allowsRetry} is asked before each retry. */
+    private <T> T callWithRetries(Function<SkylineBlockingStub, T> call, BooleanSupplier allowsRetry) {
         long deadlineNanos = System.nanoTime() + options.timeout.toNanos();
         // With one gateway there is no other to fail over to.
         long attemptNanos = (options.urls.size() == 1 ? options.timeout : options.attemptTimeout).toNanos();
@@ -236,6 +268,9 @@ public final class SkylineClient implements AutoCloseable {
                     attemptNanos = 2 * timeoutNanos;
                 }
                 LockSupport.parkNanos(backoffNanos);
+                if (!allowsRetry.getAsBoolean()) {
+                    throw Failures.describeFailure(gateway.url, status).asRuntimeException();
+                }
             }
         }
     }

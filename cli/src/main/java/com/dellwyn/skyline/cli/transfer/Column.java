@@ -29,6 +29,7 @@ enum Column {
     ACCURACY_METERS("accuracy", "acc radius"),
     AVAILABLE("", "availability booked"),
     EXPIRED("", ""),
+    HELD("", ""),
     OBSERVED_AT("time timestamp", "date observed at ts utc epoch seen"),
     OBSERVED_AT_MS("", ""),
     FIELD_TIMES_MS("", ""),

@@ -20,7 +20,8 @@ final class JsonLinesReader {
     private static final String FIELD_TIMES_KEY = "field_times_ms";
     private static final Set<Column> FIX_COLUMNS =
             EnumSet.of(Column.LAT, Column.LON, Column.WEIGHT, Column.ACCURACY_METERS);
-    private static final Set<Column> BOOLEAN_COLUMNS = EnumSet.of(Column.REMOVE, Column.AVAILABLE, Column.EXPIRED);
+    private static final Set<Column> BOOLEAN_COLUMNS =
+            EnumSet.of(Column.REMOVE, Column.AVAILABLE, Column.EXPIRED, Column.HELD);
 
     private final ColumnMapping mapping;
     private final RowParser rowParser;

@@ -55,6 +55,7 @@ final class RowParser {
             case ACCURACY_METERS -> fix.setAccuracyMeters(numberParser.parseNumber(column, text));
             case AVAILABLE -> update.setAvailable(parseBoolean(column, text));
             case EXPIRED -> update.setExpired(parseBoolean(column, text));
+            case HELD -> update.setHeld(parseBoolean(column, text));
             case REMOVE -> update.setRemove(parseBoolean(column, text));
         }
     }

@@ -12,7 +12,10 @@ import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.ExportRequest;
 import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.HoldRequest;
+import com.dellwyn.skyline.api.HoldResponse;
 import com.dellwyn.skyline.api.PackedFrames;
+import com.dellwyn.skyline.api.ReleaseRequest;
 import com.dellwyn.skyline.api.RestoreRequest;
 import com.dellwyn.skyline.api.RestoreResponse;
 import com.dellwyn.skyline.api.SkylineGrpc;
@@ -83,6 +86,21 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
                 responses,
                 () -> UpdateBatch.decodeProtobuf(request)
                         .applyTo(fleet, metrics, admission, ServiceRequestContext.current()));
+    }
+
+    @Override
+    public void holdTruck(HoldRequest request, StreamObserver<HoldResponse> responses) {
+        sendResult(
+                responses,
+                () -> HoldCalls.holdTruck(fleet, UnknownFields.requireNone(request), ServiceRequestContext.current()));
+    }
+
+    @Override
+    public void releaseHold(ReleaseRequest request, StreamObserver<HoldResponse> responses) {
+        sendResult(
+                responses,
+                () -> HoldCalls.releaseHold(
+                        fleet, UnknownFields.requireNone(request), ServiceRequestContext.current()));
     }
 
     @Override

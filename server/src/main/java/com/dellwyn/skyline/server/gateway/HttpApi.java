@@ -5,6 +5,8 @@ import com.dellwyn.skyline.api.DrainNodeResponse;
 import com.dellwyn.skyline.api.ExplainRequest;
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.GetTruckRequest;
+import com.dellwyn.skyline.api.HoldRequest;
+import com.dellwyn.skyline.api.ReleaseRequest;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.gateway.json.JsonReader;
@@ -84,6 +86,8 @@ final class HttpApi {
 
     void addRoutes(ServerBuilder server) {
         addRoute(server, HttpMethod.POST, "/v1/updates", this::applyUpdates);
+        addRoute(server, HttpMethod.POST, "/v1/holds", this::holdTruck);
+        addRoute(server, HttpMethod.POST, "/v1/holds/release", this::releaseHold);
         addRoute(server, HttpMethod.GET, "prefix:" + TRUCKS_PATH, this::getTruckByPath);
         addRoute(server, HttpMethod.POST, "/v1/truck", this::getTruckByBody);
         addRoute(server, HttpMethod.POST, "/v1/skyline", this::querySkyline);
@@ -102,6 +106,25 @@ final class HttpApi {
     private HttpResponse applyUpdates(ServiceRequestContext context, HttpRequest request) {
         return serveBody(
                 request, body -> UpdateBatch.decodeJson(body, context).applyTo(fleet, metrics, admission, context));
+    }
+
+    private HttpResponse holdTruck(ServiceRequestContext context, HttpRequest request) {
+        return serveJson(
+                request,
+                json -> HoldCalls.holdTruck(
+                        fleet,
+                        JsonReader.mergeObject(json, HoldRequest.newBuilder()).build(),
+                        context));
+    }
+
+    private HttpResponse releaseHold(ServiceRequestContext context, HttpRequest request) {
+        return serveJson(
+                request,
+                json -> HoldCalls.releaseHold(
+                        fleet,
+                        JsonReader.mergeObject(json, ReleaseRequest.newBuilder())
+                                .build(),
+                        context));
     }
 
     /** Reads the raw path, because routing collapses repeated slashes and drops what follows a semicolon. */

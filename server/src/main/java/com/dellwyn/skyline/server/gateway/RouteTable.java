@@ -31,6 +31,8 @@ final class RouteTable {
 
     static {
         addCall(Scope.WRITE, "ApplyUpdates", "/v1/updates");
+        addCall(Scope.HOLD, "HoldTruck", "/v1/holds");
+        addCall(Scope.HOLD, "ReleaseHold", "/v1/holds/release");
         addCall(Scope.QUERY, "GetTruck", "/v1/trucks/*");
         addCall(Scope.QUERY, "GetTruck", "/v1/truck");
         addCall(Scope.QUERY, "QuerySkyline", "/v1/skyline");

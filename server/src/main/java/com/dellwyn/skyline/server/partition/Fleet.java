@@ -5,12 +5,16 @@ import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.HoldRequest;
+import com.dellwyn.skyline.api.HoldResponse;
+import com.dellwyn.skyline.api.ReleaseRequest;
 import com.dellwyn.skyline.api.RestoreRequest;
 import com.dellwyn.skyline.api.RestoreResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.partition.routing.Confirmation;
+import com.dellwyn.skyline.server.security.Caller;
 import io.grpc.Status;
 import java.util.Map;
 import java.util.Optional;
@@ -49,6 +53,10 @@ public interface Fleet {
 
     /** Throws RESOURCE_EXHAUSTED if a large request of updates would be refused now, so that it need not be read. */
     void checkBulkCapacity();
+
+    CompletableFuture<HoldResponse> holdTruck(HoldRequest request, Caller caller);
+
+    CompletableFuture<HoldResponse> releaseHold(ReleaseRequest request, Caller caller);
 
     CompletableFuture<GetTruckResponse> getTruck(String truckId);
 

@@ -6,6 +6,9 @@ import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.HoldRequest;
+import com.dellwyn.skyline.api.HoldResponse;
+import com.dellwyn.skyline.api.ReleaseRequest;
 import com.dellwyn.skyline.api.RestoreRequest;
 import com.dellwyn.skyline.api.RestoreResponse;
 import com.dellwyn.skyline.api.Update;
@@ -16,6 +19,7 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.export.ExportPages;
 import com.dellwyn.skyline.server.partition.routing.Confirmation;
 import com.dellwyn.skyline.server.partition.routing.FeedReader;
+import com.dellwyn.skyline.server.partition.routing.HoldRequests;
 import com.dellwyn.skyline.server.partition.routing.Leaders;
 import com.dellwyn.skyline.server.partition.routing.OwnerCache;
 import com.dellwyn.skyline.server.partition.routing.Peers;
@@ -27,6 +31,7 @@ import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.security.Caller;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -71,11 +76,17 @@ public final class FleetClient implements Fleet, AutoCloseable {
 
     @Override
     public CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request) {
-        try {
-            return router.applyUpdates(request);
-        } catch (StatusRuntimeException exception) {
-            return CompletableFuture.failedFuture(exception);
-        }
+        return startWrite(() -> router.applyUpdates(request));
+    }
+
+    @Override
+    public CompletableFuture<HoldResponse> holdTruck(HoldRequest request, Caller caller) {
+        return startWrite(() -> HoldRequests.holdTruck(router, request, caller));
+    }
+
+    @Override
+    public CompletableFuture<HoldResponse> releaseHold(ReleaseRequest request, Caller caller) {
+        return startWrite(() -> HoldRequests.releaseHold(router, request, caller));
     }
 
     @Override
@@ -164,6 +175,14 @@ public final class FleetClient implements Fleet, AutoCloseable {
                     .requireNoRestore();
             return new FleetExport<>(cut, builder.apply(new ExportPages(cut.getCut())), runtime);
         });
+    }
+
+    private static <T> CompletableFuture<T> startWrite(Supplier<CompletableFuture<T>> write) {
+        try {
+            return write.get();
+        } catch (StatusRuntimeException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
     }
 
     private <T> CompletableFuture<T> startRead(Supplier<T> read) {

@@ -208,11 +208,14 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         if (command.hasUpdates()) {
             command.setPositionTtlMs(environment.lifetimes().positionTtl().toMillis());
         }
-        return getReplica()
-                .propose(command.setFormatVersion(Formats.VERSION)
-                        .setElapsedMs(ageMeter.takeUnrecordedMs())
-                        .build()
-                        .toByteArray());
+        Replica<Effects> leader = getReplica();
+        command.setFormatVersion(Formats.VERSION);
+        // Entries must be in the order of their ages. Otherwise a hold could begin before the time that preceded it is
+        // counted.
+        synchronized (ageMeter) {
+            return leader.propose(
+                    command.setElapsedMs(ageMeter.takeUnrecordedMs()).build().toByteArray());
+        }
     }
 
     <T> CompletableFuture<T> readLinearizable(Function<PartitionState, T> reader) {
@@ -303,7 +306,10 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             }
             entryCounter.increment();
             (command.hasExpirePositions() ? expiredCounter : appliedCounter)
-                    .increment(effects.getUpdatedRows().size());
+                    .increment(
+                            command.hasExpireHolds()
+                                    ? 0
+                                    : effects.getUpdatedRows().size());
             adoptedCounter.increment(command.hasAdopt() ? slots.length : 0);
             environment
                     .observer()

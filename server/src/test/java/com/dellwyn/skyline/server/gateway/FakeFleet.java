@@ -6,6 +6,9 @@ import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.HoldRequest;
+import com.dellwyn.skyline.api.HoldResponse;
+import com.dellwyn.skyline.api.ReleaseRequest;
 import com.dellwyn.skyline.api.RestoreRequest;
 import com.dellwyn.skyline.api.RestoreResponse;
 import com.dellwyn.skyline.api.Truck;
@@ -15,6 +18,7 @@ import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
+import com.dellwyn.skyline.server.security.Caller;
 import io.grpc.Status;
 import java.util.HashMap;
 import java.util.List;
@@ -101,6 +105,18 @@ class FakeFleet implements Fleet {
         if (isOverloaded) {
             throw Status.RESOURCE_EXHAUSTED.withDescription("overloaded").asRuntimeException();
         }
+    }
+
+    @Override
+    public CompletableFuture<HoldResponse> holdTruck(HoldRequest request, Caller caller) {
+        return CompletableFuture.completedFuture(
+                HoldResponse.newBuilder().setTruckId(request.getTruckId()).build());
+    }
+
+    @Override
+    public CompletableFuture<HoldResponse> releaseHold(ReleaseRequest request, Caller caller) {
+        return CompletableFuture.completedFuture(
+                HoldResponse.newBuilder().setTruckId(request.getTruckId()).build());
     }
 
     @Override

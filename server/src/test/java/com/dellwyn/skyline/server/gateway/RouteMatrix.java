@@ -31,6 +31,8 @@ final class RouteMatrix {
 
     static final List<Call> CALLS = List.of(
             new Call(Scope.WRITE, "ApplyUpdates", "POST /v1/updates"),
+            new Call(Scope.HOLD, "HoldTruck", "POST /v1/holds"),
+            new Call(Scope.HOLD, "ReleaseHold", "POST /v1/holds/release"),
             new Call(Scope.QUERY, "GetTruck", "GET /v1/trucks/T"),
             new Call(Scope.QUERY, null, "POST /v1/truck"),
             new Call(Scope.QUERY, "QuerySkyline", "POST /v1/skyline"),

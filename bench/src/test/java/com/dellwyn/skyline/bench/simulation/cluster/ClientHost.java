@@ -2,6 +2,7 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 
 import com.dellwyn.skyline.api.DrainNodeRequest;
 import com.dellwyn.skyline.api.GetTruckRequest;
+import com.dellwyn.skyline.api.HoldRequest;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.Violations;
@@ -83,7 +84,9 @@ final class ClientHost {
                             // Only the client's own timeout has no description.
                             case DEADLINE_EXCEEDED -> status.getDescription() == null;
                             case NOT_FOUND -> request instanceof GetTruckRequest || request instanceof DrainNodeRequest;
-                            case FAILED_PRECONDITION -> request instanceof DrainNodeRequest;
+                            case FAILED_PRECONDITION ->
+                                request instanceof DrainNodeRequest || request instanceof HoldRequest;
+                            case ALREADY_EXISTS -> request instanceof HoldRequest;
                             default -> false;
                         };
                         checkPromise(

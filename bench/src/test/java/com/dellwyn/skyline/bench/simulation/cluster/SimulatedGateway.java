@@ -8,7 +8,10 @@ import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.ExportRequest;
 import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.HoldRequest;
+import com.dellwyn.skyline.api.HoldResponse;
 import com.dellwyn.skyline.api.PackedFrames;
+import com.dellwyn.skyline.api.ReleaseRequest;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
@@ -25,6 +28,7 @@ import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.partition.FleetClient;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.dellwyn.skyline.server.security.Caller;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -85,6 +89,16 @@ final class SimulatedGateway extends SkylineGrpc.SkylineImplBase {
     @Override
     public void applyUpdates(UpdateRequest request, StreamObserver<UpdateResponse> responses) {
         sendResult(() -> fleet.applyUpdates(request), responses);
+    }
+
+    @Override
+    public void holdTruck(HoldRequest request, StreamObserver<HoldResponse> responses) {
+        sendResult(() -> fleet.holdTruck(request, Caller.ANONYMOUS), responses);
+    }
+
+    @Override
+    public void releaseHold(ReleaseRequest request, StreamObserver<HoldResponse> responses) {
+        sendResult(() -> fleet.releaseHold(request, Caller.ANONYMOUS), responses);
     }
 
     @Override

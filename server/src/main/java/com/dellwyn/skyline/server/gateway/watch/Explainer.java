@@ -76,6 +76,9 @@ final class Explainer {
         if (response.getTruck().getExpired()) {
             response.setProbability(0).addExclusions("expired");
         }
+        if (response.getTruck().getHeld()) {
+            response.setProbability(0).addExclusions("held");
+        }
         if (hasThreshold) {
             response.setInAnswer(response.getExclusionsCount() == 0);
         }

@@ -5,9 +5,11 @@ import com.dellwyn.skyline.api.BackupSummary;
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.TruckRow;
 import com.dellwyn.skyline.server.partition.state.Field;
+import com.dellwyn.skyline.server.partition.state.RowExtensions;
 import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.Capture;
+import com.dellwyn.skyline.server.proto.partition.StoredHold;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -59,6 +61,15 @@ public final class ExportPages {
         }
         if (Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG)) {
             message.setAssignedAfterMs(Rows.getVerifiedTimeMs(row));
+        }
+        StoredHold hold = RowExtensions.findHold(row);
+        if (hold != null) {
+            message.getHoldBuilder()
+                    .setHoldId(hold.getHoldId().toStringUtf8())
+                    .setSubject(hold.getSubject().toStringUtf8());
+            if (hold.hasEndAgeMs()) {
+                message.getHoldBuilder().setRemainingMs(Math.max(0, hold.getEndAgeMs() - ageMs));
+            }
         }
         return message.build();
     }

@@ -99,6 +99,8 @@ public final class LeaderTasks {
                     this::startHandoffs);
         });
         startScans(COLLECTION_INTERVAL, () -> collector.dropPointers(views.get().getPartitionCount()));
+        HoldTimer holdTimer = new HoldTimer(local, unrecordedAgeMs);
+        executor.execute(() -> repeatUntilStopped(holdTimer::getDelay, holdTimer::expireDueHolds));
         startExpiry(lifetimes.positionTtl(), collector::expirePositions);
         startExpiry(
                 lifetimes.tombstoneRetention(),

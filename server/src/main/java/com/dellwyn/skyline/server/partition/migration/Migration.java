@@ -1,9 +1,12 @@
 package com.dellwyn.skyline.server.partition.migration;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.Snapshots;
 import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import java.util.List;
 
@@ -31,7 +34,14 @@ public final class Migration {
 
     public static Command parseCommand(byte[] entry) {
         Command command = Formats.parseCommand(entry);
-        if (command.hasAdopt() && command.getFormatVersion() <= FrozenRules.LAST_VERSION) {
+        if (command.getFormatVersion() <= FrozenRules.LAST_VERSION) {
+            checkArgument(
+                    command.getUpdates().getBatchesList().stream()
+                            .flatMap(batch -> batch.getOperationsList().stream())
+                            .flatMap(operation -> operation.getUpdatesList().stream())
+                            .noneMatch(FieldUpdate::hasHold),
+                    "log entry of format_version %s has a hold",
+                    command.getFormatVersion());
             Formats.checkRows(command.getAdopt().getTrucks(), LegacyRows.getTrailerBytes(command.getFormatVersion()));
         }
         return command;

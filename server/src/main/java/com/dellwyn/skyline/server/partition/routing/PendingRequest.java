@@ -108,6 +108,11 @@ final class PendingRequest {
         switch (batch.getOutcomes(outcomeIndex)) {
             case TIME_AHEAD -> setError(index, describeTimeAhead(update, reply));
             case CLOCK_UNCONFIRMED -> setError(index, describeUnconfirmedClock(reply));
+            case HOLD_REFUSED ->
+                setError(
+                        index,
+                        HoldRequests.describeRefusal(
+                                batch.getHoldRefusalsOrThrow(outcomeIndex), truckIds[index], update.getHold()));
             case NO_MEMORY -> setError(index, NO_MEMORY);
             case FORGOTTEN -> setError(index, FORGOTTEN);
             case SEND_TIME_REFUSED ->

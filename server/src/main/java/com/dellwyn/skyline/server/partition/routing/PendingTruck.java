@@ -64,7 +64,10 @@ final class PendingTruck {
     Operation createOperation(ClusterView view, boolean mayRegister) {
         Operation.Builder operation = Operation.newBuilder().setTruckId(id);
         if (isLookup) {
-            return (mayRegister ? operation.setFirstOwner(selectFirstOwner(view)) : operation).build();
+            return (mayRegister && !HoldRequests.requiresTruck(getNextUpdate())
+                            ? operation.setFirstOwner(selectFirstOwner(view))
+                            : operation)
+                    .build();
         }
         if (grant != null) {
             operation.setGrant(grant);

@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
+import com.dellwyn.skyline.server.proto.partition.HoldRefusal;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.proto.partition.Screening;
@@ -344,6 +345,7 @@ public final class UpdateRouter implements AutoCloseable {
             } else if (outcome == Outcome.APPLIED
                     || outcome == Outcome.SUPERSEDED
                     || outcome == Outcome.FORGOTTEN
+                    || outcome == Outcome.HOLD_REFUSED
                     || outcome == Outcome.TIME_AHEAD
                     || outcome == Outcome.CLOCK_UNCONFIRMED
                     || outcome == Outcome.SEND_TIME_REFUSED
@@ -389,7 +391,12 @@ public final class UpdateRouter implements AutoCloseable {
 
     private void onNotRegistered(PendingTruck truck) {
         ClusterLoad load = loads.get();
-        if (load.hasFullNodeId()) {
+        if (!truck.isFinished() && HoldRequests.requiresTruck(truck.getNextUpdate())) {
+            truck.failRemaining(HoldRequests.describeRefusal(
+                    HoldRefusal.TRUCK_ABSENT,
+                    truck.id.toStringUtf8(),
+                    truck.getNextUpdate().getHold()));
+        } else if (load.hasFullNodeId()) {
             truck.failRemaining(Status.RESOURCE_EXHAUSTED.withDescription(
                     "truck_id %s is new, but node %d has no memory for more trucks; raise its heap_mb, add nodes, or free removed and incomplete trucks with policy.tombstone_retention_seconds"
                             .formatted(truck.id.toStringUtf8(), load.getFullNodeId())));

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.routing;
 
 import com.dellwyn.skyline.api.FieldTimes;
+import com.dellwyn.skyline.api.TruckHold;
 import com.dellwyn.skyline.api.TruckRow;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
@@ -10,6 +11,7 @@ import com.dellwyn.skyline.server.model.Quantity;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.state.Field;
 import com.dellwyn.skyline.server.partition.state.Formats;
+import com.dellwyn.skyline.server.partition.state.RowExtensions;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.partition.state.UpdateRules;
@@ -66,16 +68,20 @@ public final class UpdateValidator {
     }
 
     static ByteString validateId(String truckId) {
-        ByteString id = ByteString.copyFromUtf8(truckId);
-        if (id.isEmpty() || id.size() > TruckIds.MAX_BYTE_COUNT) {
-            throw Statuses.createInvalidArgument("truck_id has %d bytes of UTF-8, but must have 1 to %d"
-                    .formatted(id.size(), TruckIds.MAX_BYTE_COUNT));
+        return validateName("truck_id", truckId, TruckIds.MAX_BYTE_COUNT);
+    }
+
+    static ByteString validateName(String field, String name, int maxByteCount) {
+        ByteString bytes = ByteString.copyFromUtf8(name);
+        if (bytes.isEmpty() || bytes.size() > maxByteCount) {
+            throw Statuses.createInvalidArgument(
+                    "%s has %d bytes of UTF-8, but must have 1 to %d".formatted(field, bytes.size(), maxByteCount));
         }
-        // The encoder replaces an unpaired surrogate with '?', which would merge distinct ids.
-        if (!id.toStringUtf8().equals(truckId)) {
-            throw Statuses.createInvalidArgument("truck_id has an unpaired surrogate, but must be valid UTF-8");
+        // The encoder replaces an unpaired surrogate with '?', which would merge distinct names.
+        if (!bytes.toStringUtf8().equals(name)) {
+            throw Statuses.createInvalidArgument(field + " has an unpaired surrogate, but must be valid UTF-8");
         }
-        return id;
+        return bytes;
     }
 
     public static FieldUpdate validateUpdate(Update update) {
@@ -151,6 +157,15 @@ public final class UpdateValidator {
         if (row.hasAssignedAfterMs()) {
             restored.setAssignedAfterMs(
                     validateRange("assigned_after_ms", row.getAssignedAfterMs(), Rows.NEVER_MS, Rows.MAX_TIME_MS));
+        }
+        if (row.hasHold()) {
+            TruckHold hold = row.getHold();
+            restored.getHoldBuilder()
+                    .setHoldId(validateName("hold.hold_id", hold.getHoldId(), RowExtensions.MAX_HOLD_ID_BYTES))
+                    .setSubject(validateName("hold.subject", hold.getSubject(), RowExtensions.MAX_SUBJECT_BYTES));
+            if (hold.hasRemainingMs()) {
+                restored.getHoldBuilder().setTtlMs(validateExportedTime("hold.remaining_ms", hold.getRemainingMs()));
+            }
         }
         return validateUpdate(update).toBuilder().setRestored(restored).build();
     }

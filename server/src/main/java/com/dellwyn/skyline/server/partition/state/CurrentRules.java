@@ -141,7 +141,7 @@ public final class CurrentRules implements FormatRules {
         long offsetMs = state.getAgeMs() - sourceAgeMs;
         Rows.setStoredAgeMs(row, Rows.getStoredAgeMs(row) + offsetMs);
         Rows.setPositionAgeMs(row, Rows.getPositionAgeMs(row) + offsetMs);
-        return row;
+        return RowExtensions.convertHoldEnd(row, endAgeMs -> endAgeMs + offsetMs);
     }
 
     @Override

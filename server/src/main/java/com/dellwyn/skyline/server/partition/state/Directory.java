@@ -149,6 +149,18 @@ public final class Directory {
         trucks.removeRow(Rows.getId(row));
     }
 
+    /** Deletes the registration of {@code id} with this directory as its owner, unless the truck has been created. */
+    void dropOwnRegistration(ByteString id, Effects effects) {
+        int slot = pointers.findSlot(id);
+        if (slot != RowTable.NO_SLOT
+                && Rows.getPointerAgeMs(pointers.getRow(slot)) == REGISTRATION_AGE_MS
+                && Rows.getOwner(pointers.getRow(slot)) == partition) {
+            epochFloor = Math.max(epochFloor, pointers.getEpoch(slot));
+            grantFences.put(partition, effects.sequence);
+            pointers.removeRow(id);
+        }
+    }
+
     /** Gives the freed truck {@code id} a row with its removal again, unless it has been created since. */
     public void storeRemoval(ByteString id, long removalMs, long ageMs) {
         int slot = pointers.findSlot(id);

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.HoldCommand;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.RestoredRow;
 import com.dellwyn.skyline.server.proto.partition.RowList;
@@ -54,6 +55,7 @@ public final class Formats {
                 if (command.getFormatVersion() == 0 || command.getFormatVersion() == VERSION) {
                     checkTruckRows(command.getAdopt().getTrucks());
                 }
+                command.getAdopt().getEndedHoldsList().forEach(EndedHolds::checkIds);
             }
             case STEP_NOT_SET -> throw new IllegalArgumentException("log entry has no step that this build knows");
             // The other steps only look up the ids that they name.
@@ -69,6 +71,10 @@ public final class Formats {
                 checkRange("time_ms", update.getTimeMs(), 0, Rows.MAX_TIME_MS);
                 if (update.hasTimes()) {
                     checkTimes(update.getTimes());
+                }
+                if (update.hasHold()) {
+                    checkRange("update count of a hold", operation.getUpdatesCount(), 1, 1);
+                    checkHold(update.getHold());
                 }
                 if (update.hasRestored()) {
                     checkRestoredRow(update);
@@ -88,9 +94,17 @@ public final class Formats {
         RestoredRow restored = update.getRestored();
         checkArgument(update.hasTimes() && !update.hasId(), "a restored row must have times and no id");
         checkRange("version", restored.getVersion(), 0, MAX_RESTORED_VERSION);
+        if (restored.hasHold()) {
+            checkHold(restored.getHold());
+        }
         checkRange("position_age_ms", restored.getPositionAgeMs(), 0, Rows.MAX_TIME_MS);
         checkRange("position_age_time_ms", restored.getPositionAgeTimeMs(), 0, Rows.MAX_TIME_MS);
         checkRange("assigned_after_ms", restored.getAssignedAfterMs(), Rows.NEVER_MS, Rows.MAX_TIME_MS);
+    }
+
+    private static void checkHold(HoldCommand hold) {
+        RowExtensions.checkNames(hold.getHoldId(), hold.getSubject());
+        checkRange("ttl_ms", hold.getTtlMs(), 0, Rows.MAX_TIME_MS);
     }
 
     private static void checkTimes(UpdateTimes times) {
@@ -106,10 +120,15 @@ public final class Formats {
     }
 
     static void checkTruckRows(RowList rows) {
-        checkRows(rows, Rows.TRAILER_BYTES);
+        checkRows(rows, Rows.TRAILER_BYTES, RowExtensions.MAX_BYTE_COUNT);
+        rows.getRowsList().forEach(row -> RowExtensions.checkExtension(row.toByteArray()));
     }
 
     public static void checkRows(RowList rows, int trailerBytes) {
+        checkRows(rows, trailerBytes, 0);
+    }
+
+    private static void checkRows(RowList rows, int trailerBytes, int maxExtensionBytes) {
         checkRange("epoch count", rows.getEpochsCount(), rows.getRowsCount(), rows.getRowsCount());
         for (ByteString row : rows.getRowsList()) {
             checkRange("row length", row.size(), TruckRecord.ID_OFFSET, Integer.MAX_VALUE);
@@ -120,7 +139,7 @@ public final class Formats {
             checkRange("equipment length", equipmentLength, 0, Rows.MAX_EQUIPMENT_BYTES);
             checkRange("fix count", TruckRecord.getFixCount(header), 0, TruckRecord.MAX_FIX_COUNT);
             int expectedLength = TruckRecord.getByteCount(header) + trailerBytes;
-            checkRange("row length", row.size(), expectedLength, expectedLength);
+            checkRange("row length", row.size(), expectedLength, expectedLength + maxExtensionBytes);
         }
     }
 

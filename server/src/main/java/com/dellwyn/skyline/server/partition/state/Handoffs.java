@@ -100,14 +100,15 @@ public final class Handoffs {
         }
     }
 
-    void applyAdopt(Adopt adopt, FormatRules rules, Effects effects) {
+    /** Returns the ids of the adopted trucks: none if {@code adopt} is repeated or outdated. */
+    List<ByteString> applyAdopt(Adopt adopt, FormatRules rules, Effects effects) {
         Function<ByteString, byte[]> decoder = stored -> rules.adoptRow(stored, adopt.getSourceAgeMs());
         if (adopt.getFreezeSequence() <= getIncoming(adopt.getSource()).getFreezeSequence()) {
             if (!storesCopies(adopt, decoder)) {
                 effects.refusal = "the target does not store the trucks that partition %d froze at sequence %d"
                         .formatted(adopt.getSource(), adopt.getFreezeSequence());
             }
-            return;
+            return List.of();
         }
         Handoff.Builder handoff =
                 Handoff.newBuilder().setPeer(adopt.getSource()).setFreezeSequence(adopt.getFreezeSequence());
@@ -122,6 +123,7 @@ public final class Handoffs {
         }
         incoming.put(adopt.getSource(), handoff.build());
         effects.addDependency(adopt.getSource(), adopt.getFreezeSequence());
+        return handoff.getTruckIdsList();
     }
 
     /** Returns whether {@code adopt} repeats the unsettled adoption. Its source deletes its own copies on that basis. */
@@ -138,7 +140,10 @@ public final class Handoffs {
             byte[] offered = decoder.apply(rows.getRows(index));
             Rows.setStoredAgeMs(offered, Rows.getStoredAgeMs(stored));
             Rows.setPositionAgeMs(offered, Rows.getPositionAgeMs(stored));
-            return trucks.getEpoch(slot) == rows.getEpochs(index) && Arrays.equals(stored, offered);
+            return trucks.getEpoch(slot) == rows.getEpochs(index)
+                    && Arrays.equals(
+                            RowExtensions.convertHoldEnd(stored, _ -> 0),
+                            RowExtensions.convertHoldEnd(offered, _ -> 0));
         });
     }
 

@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.proto.partition.FencePeer;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.FinishRepair;
 import com.dellwyn.skyline.server.proto.partition.Grant;
+import com.dellwyn.skyline.server.proto.partition.HoldRefusal;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
@@ -40,6 +41,7 @@ public final class PartitionState {
     private final Sessions sessions = new Sessions();
     private final Writers writers = new Writers();
     private final Handoffs handoffs = new Handoffs(trucks, pointers);
+    private final Holds holds = new Holds(this, trucks);
     private final Directory directory;
     private final Restarts restarts = new Restarts();
     private final RestoreGate restoreGate = new RestoreGate();
@@ -71,6 +73,7 @@ public final class PartitionState {
         writers.mergeStates(command.getAdopt().getWritersList(), ageMs);
         writers.raiseWatermark(command.getAdopt().getWriterWatermarkMs());
         Effects effects = new Effects(sequence, ageMs);
+        holds.startEntry(command, ageMs - command.getElapsedMs(), effects);
         switch (command.getStepCase()) {
             case UPDATES -> {
                 trucks.prefetchRows(computeHashes(command.getUpdates().getBatchesList()));
@@ -80,13 +83,19 @@ public final class PartitionState {
                 }
             }
             case FREEZE -> handoffs.applyFreeze(command.getFreeze(), effects);
-            case ADOPT -> handoffs.applyAdopt(command.getAdopt(), rules, effects);
-            case RELEASE -> writers.releaseTrucks(handoffs.applyRelease(command.getRelease(), effects));
+            case ADOPT ->
+                holds.adoptTrucks(command.getAdopt(), handoffs.applyAdopt(command.getAdopt(), rules, effects));
+            case RELEASE -> {
+                List<ByteString> truckIds = handoffs.applyRelease(command.getRelease(), effects);
+                writers.releaseTrucks(truckIds);
+                holds.releaseTrucks(truckIds);
+            }
             case SETTLE -> handoffs.applySettle(command.getSettle(), effects);
             case RELOCATE -> relocateTrucks(command.getRelocate(), effects);
             case DROP_POINTERS -> directory.applyDropPointers(command.getDropPointers());
             case EXPIRE_TOMBSTONES -> expireTombstones(command.getExpireTombstones(), effects);
             case EXPIRE_POSITIONS -> expirePositions(command.getExpirePositions(), effects);
+            case EXPIRE_HOLDS -> holds.expireHolds(effects);
             case RESTART -> {
                 if (restarts.getRepairSequence() == sequence) {
                     handoffs.cancelHandoffs();
@@ -218,11 +227,19 @@ public final class PartitionState {
 
     /** Returns an estimate of the heap usage. */
     public long getByteCount() {
-        return trucks.getByteCount() + pointers.getByteCount() + writers.getByteCount() + rules.getByteCount();
+        return trucks.getByteCount()
+                + pointers.getByteCount()
+                + writers.getByteCount()
+                + rules.getByteCount()
+                + holds.getByteCount();
     }
 
     public Writers getWriters() {
         return writers;
+    }
+
+    public Holds getHolds() {
+        return holds;
     }
 
     public Handoffs getHandoffs() {
@@ -255,6 +272,7 @@ public final class PartitionState {
         sessions.saveTo(header);
         header.addAllWriters(writers.copyStates(ageMs)).setWriterWatermarkMs(writers.getWatermarkMs());
         rules.saveTo(header);
+        holds.saveTo(header);
         restarts.saveTo(header);
         if (!restoreGate.getState().equals(RestoreState.getDefaultInstance())) {
             header.setRestore(restoreGate.getState());
@@ -273,6 +291,7 @@ public final class PartitionState {
         writers.mergeStates(header.getWritersList(), ageMs);
         writers.raiseWatermark(header.getWriterWatermarkMs());
         rules.restoreFrom(header);
+        holds.restoreFrom(header);
         restarts.restoreFrom(header);
         restoreGate.setState(header.getRestore());
     }
@@ -387,6 +406,14 @@ public final class PartitionState {
         Grant grant = operation.getGrant();
         int slot = trucks.findSlot(id);
         if (refuseUpdates(operation, slot, result)) {
+            return;
+        }
+        if (operation.getUpdates(0).hasHold()) {
+            HoldRefusal refusal = holds.executeCommand(operation, slot, forbidsGrowth, effects);
+            if (refusal != null) {
+                result.putHoldRefusals(result.getOutcomesCount(), refusal);
+            }
+            result.addOutcomes(refusal == null ? Outcome.APPLIED : Outcome.HOLD_REFUSED);
             return;
         }
         byte[] row = slot == RowTable.NO_SLOT ? rules.createFirstRow(id, grant) : trucks.getRow(slot);
@@ -515,7 +542,10 @@ public final class PartitionState {
     private void expireTombstones(ExpireTombstones expiry, Effects effects) {
         for (Ownership truck : expiry.getTrucksList()) {
             int slot = trucks.findSlotAtEpoch(truck);
-            if (slot != RowTable.NO_SLOT && !handoffs.isLocked(slot) && !restoreGate.isLocked()) {
+            if (slot != RowTable.NO_SLOT
+                    && !handoffs.isLocked(slot)
+                    && !restoreGate.isLocked()
+                    && !holds.retainsRow(slot)) {
                 directory.expireTombstone(slot, rules, effects);
             }
         }

@@ -4,7 +4,9 @@ import static com.dellwyn.skyline.server.partition.state.Rows.NEVER_MS;
 
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.HoldCommand;
 import com.dellwyn.skyline.server.proto.partition.RestoredRow;
+import com.dellwyn.skyline.server.proto.partition.StoredHold;
 
 /** Stores the rows of a backup. It adds only what a partition lacks, and compares no time with a stored one. */
 final class RestoredRows {
@@ -46,7 +48,23 @@ final class RestoredRows {
         if (restored.hasAssignedAfterMs()) {
             Rows.setFlag(next, Rows.CLOCK_TIME_FLAG, true);
         }
-        return next;
+        return restored.hasHold() && !Rows.isHeld(next) ? restoreHold(next, restored, command, state) : next;
+    }
+
+    /** A hold that has ended since the backup expires with the next entry, which records its id. */
+    private static byte[] restoreHold(byte[] row, RestoredRow restored, Command command, PartitionState state) {
+        HoldCommand hold = restored.getHold();
+        StoredHold.Builder stored =
+                StoredHold.newBuilder().setHoldId(hold.getHoldId()).setSubject(hold.getSubject());
+        if (hold.hasTtlMs()) {
+            long sinceBackupMs = restored.hasPositionAgeTimeMs()
+                    ? command.getTimeMs() - restored.getPositionAgeTimeMs() - ClockRules.MAX_CLOCK_ERROR_MS
+                    : 0;
+            stored.setEndAgeMs(state.getAgeMs() + hold.getTtlMs() - Math.max(0, sinceBackupMs));
+        }
+        byte[] heldRow = RowExtensions.replaceHold(row, stored.build());
+        state.getHolds().addDeadline(heldRow);
+        return heldRow;
     }
 
     private static void restorePositionAge(byte[] row, RestoredRow restored, Command command, PartitionState state) {

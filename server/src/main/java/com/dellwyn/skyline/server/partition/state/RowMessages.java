@@ -15,15 +15,16 @@ public final class RowMessages {
     /** Returns the truck that has {@code record} and the {@code flags} of {@link Rows}. */
     public static Truck toTruck(byte[] record, int flags) {
         Truck truck = Messages.toTruck(record);
-        return flags == 0
-                ? truck
-                : truck.toBuilder()
-                        .setAvailable((flags & Rows.UNAVAILABLE_FLAG) == 0)
-                        .setExpired((flags & Rows.EXPIRED_FLAG) != 0)
-                        .build();
+        if (flags == 0) {
+            return truck;
+        }
+        Truck.Builder flagged = truck.toBuilder()
+                .setAvailable((flags & Rows.UNAVAILABLE_FLAG) == 0)
+                .setExpired((flags & Rows.EXPIRED_FLAG) != 0);
+        return ((flags & Rows.HELD_FLAG) == 0 ? flagged : flagged.setHeld(true)).build();
     }
 
-    /** Returns the update that gives an unknown truck all of {@code row} but its version and stored age. */
+    /** Returns the update that gives an unknown truck all of {@code row} but its version, its ages and its hold. */
     public static Update toUpdate(byte[] row) {
         Truck truck = toTruck(row, Rows.getFlags(row));
         boolean isRemoved = Rows.isRemoved(row);
@@ -44,6 +45,9 @@ public final class RowMessages {
         }
         if (truck.getExpired()) {
             update.setExpired(true);
+        }
+        if (truck.getHeld()) {
+            update.setHeld(true);
         }
         if (Rows.getFullUpdateTimeMs(row) != NEVER_MS) {
             times.setFullUpdate(Rows.getFullUpdateTimeMs(row));

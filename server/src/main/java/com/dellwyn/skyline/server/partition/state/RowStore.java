@@ -22,13 +22,19 @@ final class RowStore {
     private static final int ROW_OFFSET = 6;
     private static final int CELL_ALIGNMENT_BYTES = 8;
     private static final int PAGE_CELL_COUNT = 256;
+
+    /** Only rows with long extensions need a higher size class, and those are this far apart. */
+    private static final int LARGE_CELL_STEP_BYTES = 64;
+
+    private static final int MAX_SMALL_SIZE_CLASS = 104;
+    private static final int MAX_SMALL_CELL_BYTES = MAX_SMALL_SIZE_CLASS * CELL_ALIGNMENT_BYTES;
     private static final int INDEX_BITS = 25;
     private static final int SIZE_CLASS_COUNT = 1 << (Integer.SIZE - INDEX_BITS);
     private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
     private static final int NO_LOCATION = 0;
     private static final byte[][] NO_PAGES = {};
 
-    /** By size class, which is the size of a cell in units of the alignment. */
+    /** By size class, which for a small cell is its size in units of the alignment. */
     private final byte[][][] pages = new byte[SIZE_CLASS_COUNT][][];
 
     private int[] cellCounts = new int[SIZE_CLASS_COUNT];
@@ -97,7 +103,7 @@ final class RowStore {
     }
 
     void putRow(int slot, byte[] row) {
-        int sizeClass = Math.ceilDiv(ROW_OFFSET + row.length, CELL_ALIGNMENT_BYTES);
+        int sizeClass = findSizeClass(ROW_OFFSET + row.length);
         if (getLocation(slot) >>> INDEX_BITS != sizeClass) {
             removeRow(slot);
             if (slot >= locations.length) {
@@ -150,10 +156,10 @@ final class RowStore {
         int pageIndex = index / PAGE_CELL_COUNT;
         if (pageIndex == pages[sizeClass].length) {
             pages[sizeClass] = Arrays.copyOf(pages[sizeClass], pageIndex + 1);
-            pages[sizeClass][pageIndex] = new byte[PAGE_CELL_COUNT * sizeClass * CELL_ALIGNMENT_BYTES];
+            pages[sizeClass][pageIndex] = new byte[PAGE_CELL_COUNT * getCellBytes(sizeClass << INDEX_BITS)];
         }
         cellCounts[sizeClass]++;
-        cellByteCount += (long) sizeClass * CELL_ALIGNMENT_BYTES;
+        cellByteCount += getCellBytes(sizeClass << INDEX_BITS);
         return sizeClass << INDEX_BITS | index;
     }
 
@@ -170,6 +176,15 @@ final class RowStore {
     }
 
     private static int getCellBytes(int location) {
-        return (location >>> INDEX_BITS) * CELL_ALIGNMENT_BYTES;
+        int sizeClass = location >>> INDEX_BITS;
+        return sizeClass <= MAX_SMALL_SIZE_CLASS
+                ? sizeClass * CELL_ALIGNMENT_BYTES
+                : MAX_SMALL_CELL_BYTES + (sizeClass - MAX_SMALL_SIZE_CLASS) * LARGE_CELL_STEP_BYTES;
+    }
+
+    private static int findSizeClass(int cellBytes) {
+        return cellBytes <= MAX_SMALL_CELL_BYTES
+                ? Math.ceilDiv(cellBytes, CELL_ALIGNMENT_BYTES)
+                : MAX_SMALL_SIZE_CLASS + Math.ceilDiv(cellBytes - MAX_SMALL_CELL_BYTES, LARGE_CELL_STEP_BYTES);
     }
 }

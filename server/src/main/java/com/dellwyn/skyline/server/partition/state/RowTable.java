@@ -159,6 +159,10 @@ public final class RowTable {
         return sample;
     }
 
+    void forEachRow(Consumer<byte[]> consumer) {
+        usedSlots.stream().forEach(slot -> consumer.accept(getRow(slot)));
+    }
+
     /** Passes a copy of each row to {@code modification}, and stores it. */
     public void modifyRows(Consumer<byte[]> modification) {
         usedSlots.stream().forEach(slot -> {

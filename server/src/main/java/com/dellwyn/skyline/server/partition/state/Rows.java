@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
  * {@link TruckRecord}, so observers use a row as a record.
  *
  * <ul>
- *   <li>A truck, or an absent one, which is removed or incomplete: the record, then a little-endian trailer. That has
+ *   <li>A truck, or an absent one, which is removed or incomplete: the record, its {@link RowExtensions} if it has any, then a little-endian trailer. That has
  *       the version (8 bytes), the time of each {@link Field} but the fixes (6 each), the time of the newest full update
  *       (6) and of the newest removal (6), the stored age (6), the position's age (6), the verified time (6), the
  *       send time (6), a zero byte and the flags (1). A field without a value has the time {@link #NEVER_MS}, and is zero or empty.
@@ -33,6 +33,9 @@ public final class Rows {
     public static final int ABSENT_FLAG = 1;
     public static final int UNAVAILABLE_FLAG = 2;
     public static final int EXPIRED_FLAG = 4;
+
+    /** Only in the result of {@link #getFlags}. A row stores it in its extension. */
+    public static final int HELD_FLAG = 8;
 
     /**
      * The equipment is empty and from an earlier format. No update may have set it, because format 1 stored a removal's
@@ -76,12 +79,13 @@ public final class Rows {
         return row;
     }
 
-    /** Allocates a row with the id, the times and the trailer of {@code previous}. The caller must then set the fixes. */
+    /** Allocates a row with the id, the times, the extension and the trailer of {@code previous}. The caller must then set the fixes. */
     public static byte[] allocateSuccessor(byte[] previous, byte[] equipment, long criteria, int fixCount) {
         byte[] id = Arrays.copyOfRange(previous, TruckRecord.ID_OFFSET, TruckRecord.getIdEnd(previous, 0));
-        byte[] row = TruckRecord.allocate(
-                id, equipment, criteria, TruckRecord.getFixTimeMs(previous), fixCount, TRAILER_BYTES);
-        System.arraycopy(previous, previous.length - TRAILER_BYTES, row, row.length - TRAILER_BYTES, TRAILER_BYTES);
+        int tailBytes = previous.length - TruckRecord.getByteCount(previous);
+        byte[] row =
+                TruckRecord.allocate(id, equipment, criteria, TruckRecord.getFixTimeMs(previous), fixCount, tailBytes);
+        System.arraycopy(previous, previous.length - tailBytes, row, row.length - tailBytes, tailBytes);
         return row;
     }
 
@@ -121,7 +125,7 @@ public final class Rows {
         return isTruck(row, 0, row.length);
     }
 
-    /** Returns whether {@code row} is a truck that is available and not expired. Only those count in answers. */
+    /** Returns whether {@code row} is a truck that is available, not expired and not held. Only those count in answers. */
     public static boolean isActive(byte[] row) {
         return TruckRecord.getFixCount(row) > 0 && getFlags(row) == 0;
     }
@@ -134,7 +138,12 @@ public final class Rows {
     }
 
     public static int getFlags(byte[] row) {
-        return row[row.length - 1] & (ABSENT_FLAG | UNAVAILABLE_FLAG | EXPIRED_FLAG);
+        return (row[row.length - 1] & (ABSENT_FLAG | UNAVAILABLE_FLAG | EXPIRED_FLAG)) | (isHeld(row) ? HELD_FLAG : 0);
+    }
+
+    public static boolean isHeld(byte[] row) {
+        int recordBytes = TruckRecord.getByteCount(row);
+        return row.length > recordBytes + TRAILER_BYTES && (row[recordBytes] & HELD_FLAG) != 0;
     }
 
     public static boolean hasFlag(byte[] row, int flag) {

@@ -8,6 +8,9 @@ package com.dellwyn.skyline.server.partition.state;
  */
 public record TombstoneExpiry(long ageMs, long retentionMs) {
     public boolean isDue(byte[] row) {
-        return retentionMs > 0 && !Rows.isTruck(row) && ageMs - Rows.getStoredAgeMs(row) > retentionMs;
+        return retentionMs > 0
+                && !Rows.isTruck(row)
+                && !Rows.isHeld(row)
+                && ageMs - Rows.getStoredAgeMs(row) > retentionMs;
     }
 }

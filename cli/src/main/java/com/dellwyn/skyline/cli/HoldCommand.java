@@ -1,0 +1,72 @@
+package com.dellwyn.skyline.cli;
+
+import com.dellwyn.skyline.api.HoldRequest;
+import com.dellwyn.skyline.api.HoldResponse;
+import com.dellwyn.skyline.cli.output.Terminal;
+import com.dellwyn.skyline.client.SkylineClient;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "hold", description = "Book a truck, which then is in no answer, or extend or confirm its hold.")
+final class HoldCommand extends ClientCommand {
+    @Parameters(paramLabel = "TRUCK_ID", description = "The truck to hold.")
+    String truckId = "";
+
+    @Option(
+            names = "--hold-id",
+            paramLabel = "ID",
+            description = "The hold to extend or confirm. Default: a new random id.")
+    String holdId = UUID.randomUUID().toString();
+
+    @Option(
+            names = "--ttl",
+            paramLabel = "SECONDS",
+            converter = Seconds.class,
+            description = "End the hold after this time. Default: it lasts until its release.")
+    @Nullable
+    Duration ttl;
+
+    @Option(
+            names = "--max-price-per-mile",
+            paramLabel = "DOLLARS",
+            description = "Refuse a truck with a higher price per mile.")
+    @Nullable
+    Double maxPricePerMile;
+
+    @Option(names = "--json", description = "Print the response and the hold_id as JSON.")
+    boolean printsJson;
+
+    @Override
+    void runWithClient(SkylineClient client, PrintWriter out) {
+        HoldRequest.Builder request =
+                HoldRequest.newBuilder().setTruckId(truckId).setHoldId(holdId);
+        if (ttl != null) {
+            request.setTtlSeconds(ttl.toMillis() / 1e3);
+        }
+        if (maxPricePerMile != null) {
+            request.setMaxPricePerMile(maxPricePerMile);
+        }
+        HoldResponse response = client.holdTruck(request.build());
+        out.println(
+                printsJson
+                        ? formatJson(response, holdId)
+                        : "Truck %s is held with the hold id %s."
+                                .formatted(Terminal.escapeText(truckId), Terminal.escapeText(holdId)));
+    }
+
+    static String formatJson(HoldResponse response, String holdId) {
+        return JsonNodeFactory.instance
+                .objectNode()
+                .put("truck_id", response.getTruckId())
+                .put("hold_id", holdId)
+                .put("partition", response.getPartition())
+                .put("sequence", response.getSequence())
+                .toString();
+    }
+}

@@ -1,0 +1,74 @@
+package com.dellwyn.skyline.client;
+
+import com.dellwyn.skyline.api.HoldRequest;
+import com.dellwyn.skyline.api.HoldResponse;
+import com.dellwyn.skyline.api.ReleaseRequest;
+import com.dellwyn.skyline.api.SkylineGrpc.SkylineBlockingStub;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The attempts of one call that begins or extends a hold. For one thread. */
+final class HoldAttempts {
+    /** Far below the hour for which a truck remembers an ended {@code hold_id}. */
+    static final Duration MAX_RETRY_DURATION = Duration.ofMinutes(10);
+
+    /** After these refusals, an attempt that is still on its way could begin the hold. */
+    private static final Set<Status.Code> REVERSIBLE_REFUSALS =
+            EnumSet.of(Status.Code.ALREADY_EXISTS, Status.Code.NOT_FOUND, Status.Code.FAILED_PRECONDITION);
+
+    private final HoldRequest request;
+    private final ElapsedClock clock;
+    private final long startMs;
+    private boolean hasUnknownOutcome;
+
+    HoldAttempts(HoldRequest request, ElapsedClock clock) {
+        this.request = request;
+        this.clock = clock;
+        startMs = clock.getTimeMs();
+    }
+
+    /** The clock includes a suspension of this machine, after which the cluster may have forgotten the id. */
+    boolean mayRetry() {
+        return clock.getTimeMs() - startMs < MAX_RETRY_DURATION.toMillis();
+    }
+
+    HoldResponse sendAttempt(SkylineBlockingStub stub) {
+        try {
+            return stub.holdTruck(request);
+        } catch (StatusRuntimeException e) {
+            Status.Code code = Failures.classifyFailure(e).getCode();
+            hasUnknownOutcome |= RetryPolicy.isRetryable(code.name()) && code != Status.Code.RESOURCE_EXHAUSTED;
+            throw e;
+        }
+    }
+
+    /**
+     * Returns what the call throws after its last attempt has ended with {@code failure}. That is a refusal only if no attempt
+     * can hold the truck any more, which {@code releaser} ensures where necessary.
+     */
+    StatusRuntimeException settleFailure(StatusRuntimeException failure, Consumer<ReleaseRequest> releaser) {
+        if (!hasUnknownOutcome) {
+            return failure;
+        }
+        if (REVERSIBLE_REFUSALS.contains(failure.getStatus().getCode())) {
+            try {
+                releaser.accept(ReleaseRequest.newBuilder()
+                        .setTruckId(request.getTruckId())
+                        .setHoldId(request.getHoldId())
+                        .build());
+                return failure;
+            } catch (StatusRuntimeException e) {
+                failure.addSuppressed(e);
+            }
+        }
+        return Status.UNKNOWN
+                .withDescription("hold_id \"%s\" may hold the truck, so repeat or release it: %s"
+                        .formatted(request.getHoldId(), failure.getMessage()))
+                .withCause(failure)
+                .asRuntimeException();
+    }
+}

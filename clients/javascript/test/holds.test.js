@@ -1,0 +1,41 @@
+// Run by bin/test-clients.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { createHoldId } from "@dellwyn/skyline-client";
+import { Proxy } from "./proxy.js";
+import { NODES, PICKUP, createClient, createTruck } from "./support.js";
+
+const client = createClient();
+after(() => client.close());
+
+test("exactly one of concurrent holds wins, and hides the truck until its release", async () => {
+  await client.submitUpdate(createTruck("js-hold", "a"));
+  const holds = Array.from({ length: 8 }, () => ({ truck_id: "js-hold/a", hold_id: createHoldId(), ttl_seconds: 600 }));
+  const countMembers = async () =>
+    (await client.querySkyline({ pickup: PICKUP, threshold: 0.1, equipment: "js-hold" })).trucks.length;
+
+  const results = await Promise.allSettled(holds.map((hold) => client.holdTruck(hold)));
+
+  const codes = results.map((result) => (result.status === "rejected" ? result.reason.code : "OK"));
+  assert.deepEqual(codes.toSorted(), [...Array(7).fill("ALREADY_EXISTS"), "OK"]);
+  assert.equal((await client.getTruck("js-hold/a"))?.truck.held, true);
+  assert.equal(await countMembers(), 0);
+  await client.releaseHold(holds[codes.indexOf("OK")]);
+  assert.equal(await countMembers(), 1);
+});
+
+test("a refusal after a lost response ends the id, and a timeout is UNKNOWN", async (context) => {
+  const proxy = await Proxy.start(NODES[0].url);
+  const proxiedClient = createClient({ urls: [proxy.url] });
+  const shortTimeoutClient = createClient({ urls: [proxy.url], timeoutMs: 300 });
+  context.after(() => [proxiedClient, shortTimeoutClient, proxy].forEach((resource) => resource.close()));
+  await proxiedClient.submitUpdate(createTruck("js-lost-hold", "a"));
+  const hold = { truck_id: "js-lost-hold/a", hold_id: createHoldId() };
+  proxy.loseNextResponses();
+
+  await assert.rejects(proxiedClient.holdTruck({ ...hold, max_price_per_mile: 1 }), { code: "FAILED_PRECONDITION" });
+
+  await assert.rejects(client.holdTruck(hold), { message: /was released/ });
+  proxy.close();
+  await assert.rejects(shortTimeoutClient.holdTruck(hold), { code: "UNKNOWN", message: new RegExp(hold.hold_id) });
+});

@@ -1,0 +1,51 @@
+"""Run by bin/test-clients."""
+
+import asyncio
+import unittest
+
+from skyline_client import SkylineError
+from support import NODES, Proxy, create_client, create_query, create_truck
+
+
+class HoldTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        # Lets closed TLS connections and the proxy's tasks end before the event loop does.
+        self.addAsyncCleanup(asyncio.sleep, 0.1)
+        self.client = await self.enterAsyncContext(create_client())
+
+    async def count_members(self, equipment: str) -> int:
+        return len((await self.client.query_skyline(create_query(equipment)))["trucks"])
+
+    async def test_exactly_one_of_concurrent_holds_wins_and_hides_the_truck_until_its_release(self) -> None:
+        await self.client.submit_update(create_truck("py-hold", "a"))
+
+        results = await asyncio.gather(
+            *(self.client.hold_truck("py-hold/a", str(index), ttl_seconds=600) for index in range(8)),
+            return_exceptions=True,
+        )
+
+        codes = [result.code if isinstance(result, SkylineError) else "OK" for result in results]
+        self.assertEqual(sorted(codes), ["ALREADY_EXISTS"] * 7 + ["OK"])
+        response = await self.client.get_truck("py-hold/a")
+        self.assertIs(response and response["truck"]["held"], True)
+        self.assertEqual(await self.count_members("py-hold"), 0)
+        await self.client.release_hold("py-hold/a", str(codes.index("OK")))
+        self.assertEqual(await self.count_members("py-hold"), 1)
+
+    async def test_refusal_after_a_lost_response_ends_the_id_and_a_timeout_is_unknown(self) -> None:
+        proxy = Proxy(NODES[0]["url"])
+        await proxy.start_server()
+        self.addCleanup(proxy.close)
+        client = await self.enterAsyncContext(create_client([proxy.url]))
+        await client.submit_update(create_truck("py-lost-hold", "a"))
+        proxy.lose_next_responses()
+
+        with self.assertRaisesRegex(SkylineError, "^FAILED_PRECONDITION.*max_price_per_mile"):
+            await client.hold_truck("py-lost-hold/a", "lost", max_price_per_mile=1)
+
+        with self.assertRaisesRegex(SkylineError, "was released"):
+            await self.client.hold_truck("py-lost-hold/a", "lost")
+        proxy.close()
+        client = await self.enterAsyncContext(create_client([proxy.url], timeout_seconds=0.3))
+        with self.assertRaisesRegex(SkylineError, '^UNKNOWN: hold_id "other"'):
+            await client.hold_truck("py-lost-hold/a", "other")
