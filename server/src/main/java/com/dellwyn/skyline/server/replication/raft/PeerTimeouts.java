@@ -108,6 +108,15 @@ final class PeerTimeouts {
         return peer != null && peer.hasRecentSample(nowMs) ? peer.roundTripMs : Long.MAX_VALUE;
     }
 
+    /** Returns the shortest recent round trip to any peer, or 0. No election can be faster. */
+    long getMinRoundTripMs(long nowMs) {
+        return peers.values().stream()
+                .filter(peer -> nowMs - peer.sampleTimeMs < MIN_SLOW_DURATION_MS * 2)
+                .mapToLong(peer -> peer.roundTripMs)
+                .min()
+                .orElse(0);
+    }
+
     /** Returns true at most once per {@link #MAX_SEND_INTERVAL_MS} and peer, so that all groups share one probe. */
     boolean tryStartProbe(int nodeId, long nowMs) {
         if (nowMs < nextProbeTimesMs.getOrDefault(nodeId, nowMs)) {

@@ -81,8 +81,10 @@ final class PreVoteArbiter {
         pauseCampaign(CONTENTION_WINDOW_MS, nowMs);
     }
 
-    void onVoteGranted(long nowMs) {
+    /** The winner's first heartbeat arrives no sooner than {@code roundTripMs} after the vote. */
+    void onVoteGranted(long roundTripMs, long nowMs) {
         pauseCampaign(VOTE_PAUSE_MS, nowMs);
+        pausedUntilMs = Math.max(pausedUntilMs, nowMs + roundTripMs + VOTE_PAUSE_MS);
         votePauseEndMs = pausedUntilMs;
     }
 

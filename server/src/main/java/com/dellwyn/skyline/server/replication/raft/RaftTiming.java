@@ -38,6 +38,7 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
     private final NodeRuntime runtime;
     private final EventLoop loop;
     private final WriteAheadLog log;
+    private final PeerTimeouts timeouts;
     private final RandomGenerator random;
     private final Consumer<Runnable> timerRunner;
     private final BooleanSupplier hasLiveLeader;
@@ -57,6 +58,7 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
         runtime = host.runtime();
         loop = host.loop();
         log = host.getWriteAheadLog();
+        timeouts = host.timeouts();
         random = host.runtime().getRandom();
         this.timerRunner = timerRunner;
     }
@@ -121,7 +123,7 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
         if (task instanceof LeaderElectionTimeoutTask) {
             // A vote takes a round trip, and a sync at each end that may wait for another.
             double factor = Math.max(slowdownFactor, 1 << Math.clamp(electionRoundCount++ - 1, 0, MAX_DOUBLING_COUNT));
-            delayMs = (long) ((delayMs * factor + 4 * log.getRecentSyncMs()) * (1 + jitter));
+            delayMs = (long) ((Math.max(delayMs * factor, timeouts.getMinRoundTripMs(loop.getTimeMs())) + 4 * log.getRecentSyncMs()) * (1 + jitter));
         } else if (task instanceof PreVoteTimeoutTask) {
             electionRoundCount = 0;
             delayMs = (long) (delayMs * slowdownFactor * (1 + jitter));

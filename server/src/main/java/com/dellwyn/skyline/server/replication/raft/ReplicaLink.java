@@ -190,7 +190,8 @@ final class ReplicaLink implements Transport {
             arbiter.onPreVoteGranted(host.loop().getTimeMs());
         }
         if (message instanceof VoteResponse response && response.isGranted()) {
-            arbiter.onVoteGranted(host.loop().getTimeMs());
+            long nowMs = host.loop().getTimeMs();
+            arbiter.onVoteGranted(host.timeouts().getMinRoundTripMs(nowMs), nowMs);
         }
         group.sendWhenSynced(nodeId, MessageCodec.encodeElectionMessage(message));
     }

@@ -62,7 +62,7 @@ class PreVoteArbiterTest {
         arbiter.onPreVoteGranted(0);
         assertThat(arbiter.shouldDrop(2, grant, new GroupState(), 1)).isFalse();
 
-        arbiter.onVoteGranted(10);
+        arbiter.onVoteGranted(0, 10);
 
         assertThat(arbiter.shouldDrop(2, grant, new GroupState(), 309)).isTrue();
         assertThat(arbiter.shouldDrop(2, grant, new GroupState(), 310)).isFalse();
@@ -80,7 +80,7 @@ class PreVoteArbiterTest {
     @Test
     void pausesCampaignAfterVoteForTheScaledDuration() {
         PreVoteArbiter arbiter = new PreVoteArbiter(0, 1, durationMs -> 2 * durationMs);
-        arbiter.onVoteGranted(0);
+        arbiter.onVoteGranted(0, 0);
         arbiter.onPreVoteGranted(1);
 
         assertThat(arbiter.tryRequestPreVote(VOTERS, 599)).isFalse();
