@@ -64,6 +64,9 @@ class OwnershipRepairTest implements RemotePartitions {
     /** By truck, the time of its last update since the last loss. */
     private final Map<ByteString, Long> acknowledgedTimesMs = new HashMap<>();
 
+    /** By truck, the version of its last update, which may be lost. */
+    private final Map<ByteString, Long> versions = new HashMap<>();
+
     private final Set<ByteString> survivingIds = new HashSet<>();
     private final Set<Partition> busyPartitions = new HashSet<>();
     private final Semaphore repairPermits = new Semaphore(PARTITION_COUNT);
@@ -263,6 +266,11 @@ class OwnershipRepairTest implements RemotePartitions {
             if (result.getOutcomes(0) == Outcome.APPLIED) {
                 acknowledgedTimesMs.put(id, timeMs);
                 assertServedRowsAreCurrent(id);
+                long version = Rows.getVersion(listRows(id, List.of(partition)).getFirst());
+                assertThat(version)
+                        .as("the version of %s", id.toStringUtf8())
+                        .isGreaterThan(versions.getOrDefault(id, 0L));
+                versions.put(id, version);
                 return true;
             }
             if (result.getOutcomes(0) == Outcome.IN_HANDOFF) {

@@ -21,6 +21,9 @@ final class PeerTimeouts {
 
     private static final long MIN_SLOW_DURATION_MS = 5_000;
 
+    /** The messages of an election on slow links give few samples. */
+    private static final long ELECTION_SAMPLE_AGE_MS = 10_000;
+
     private static final class Peer {
         final AdaptiveTimeout timeout = new AdaptiveTimeout(RaftTiming.LEADER_TIMEOUT_MS);
         long connectedSinceMs;
@@ -111,7 +114,7 @@ final class PeerTimeouts {
     /** Returns the shortest recent round trip to any peer, or 0. No election can be faster. */
     long getMinRoundTripMs(long nowMs) {
         return peers.values().stream()
-                .filter(peer -> nowMs - peer.sampleTimeMs < MIN_SLOW_DURATION_MS * 2)
+                .filter(peer -> nowMs - peer.sampleTimeMs < ELECTION_SAMPLE_AGE_MS)
                 .mapToLong(peer -> peer.roundTripMs)
                 .min()
                 .orElse(0);

@@ -123,7 +123,9 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
         if (task instanceof LeaderElectionTimeoutTask) {
             // A vote takes a round trip, and a sync at each end that may wait for another.
             double factor = Math.max(slowdownFactor, 1 << Math.clamp(electionRoundCount++ - 1, 0, MAX_DOUBLING_COUNT));
-            delayMs = (long) ((Math.max(delayMs * factor, timeouts.getMinRoundTripMs(loop.getTimeMs())) + 4 * log.getRecentSyncMs()) * (1 + jitter));
+            delayMs = (long) ((Math.max(delayMs * factor, (double) timeouts.getMinRoundTripMs(loop.getTimeMs()))
+                            + 4 * log.getRecentSyncMs())
+                    * (1 + jitter));
         } else if (task instanceof PreVoteTimeoutTask) {
             electionRoundCount = 0;
             delayMs = (long) (delayMs * slowdownFactor * (1 + jitter));
