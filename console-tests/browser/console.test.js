@@ -160,6 +160,90 @@ function defineTests(browserName) {
     assert.equal(await page.locator("[aria-sort=descending]").textContent(), "Price ($/mi)");
   });
 
+  test("keeps the sort in the link, and goes back through its changes", async () => {
+    await page.getByRole("button", { name: "Price" }).click();
+    await page.getByRole("button", { name: "Price" }).click();
+    await enterValue("#max_price_per_mile", "3");
+    await page.reload();
+    await waitForTrucks(page, ["split", "near", "cheap"]);
+    await page.click("#cluster-tab");
+    await page.locator("#cluster").waitFor();
+    for (const expectedIds of [
+      ["split", "near", "cheap"],
+      [MARKUP_ID, "split", "near", "cheap"],
+      ["cheap", "near", "split", MARKUP_ID],
+      ANSWER_IDS,
+    ]) {
+      await page.evaluate(() => history.back());
+      await page.locator("#dispatch").waitFor();
+      await waitForTrucks(page, expectedIds);
+    }
+  });
+
+  test("marks a truck that is only possibly within the radius", async () => {
+    await enterValue("#max_distance_miles", "10");
+    await waitUntilEqual(async () => (await readRows(page)).map((cells) => cells[4]), ["6.9", "* 17.6"]);
+    await waitForText(page, "#radius-note", /Only possibly within/);
+  });
+
+  test("follows new trucks on the map, and counts those that a zoom leaves out", async (context) => {
+    context.after(() => cluster.applyUpdates([{ truck_id: "far", remove: true }]));
+    await waitForText(page, "#scale-bar", /^[25]0 mi$/);
+    await cluster.applyUpdates([createTruck("far", 0.1, 1, 1, "", [26])]);
+    await waitForText(page, "#scale-bar", /^[125]00 mi$/);
+    assert.ok(await page.locator("#hidden-trucks").isHidden());
+    await enterValue("#explain-id", "beaten");
+    await waitForText(page, "#hidden-trucks", /^[234] trucks outside the map$/);
+    await page.click("#hidden-trucks");
+    await page.locator("#hidden-trucks").waitFor({ state: "hidden" });
+  });
+
+  test("moves a pickup that is outside the map by one step", async () => {
+    await waitForText(page, "#scale-bar", /^[25]0 mi$/);
+    for (let count = 0; count < 15; count++) {
+      await page.press("#map-trucks", "ArrowLeft");
+    }
+    await page.press("#pickup", "ArrowRight");
+    await waitUntilEqual(async () => (await page.inputValue("#lon")) === "-87.63", false);
+    const offset = Number(await page.inputValue("#lon")) + 87.63;
+    assert.ok(offset > 0 && offset < 0.1, `the pickup moved by ${offset} degrees`);
+  });
+
+  test("reads pasted coordinates and a pasted id", async (context) => {
+    context.after(() => cluster.applyUpdates([{ truck_id: "beaten ", remove: true }]));
+    await enterValue("#lat", "39.74, -104.99");
+    await waitForText(page, "#answer-summary", /for 39.74, -104.99 /);
+    await cluster.applyUpdates([createTruck("beaten ", 9, 1, 1, "", [60])]);
+    for (const [text, pattern] of /** @type {const} */ ([
+      [" near ", /^near$/],
+      ["beaten ", /^beaten $/],
+    ])) {
+      await enterValue("#explain-id", text);
+      await waitForText(page, "#explained-id", pattern);
+    }
+  });
+
+  test("shows errors, explanations and the columns beside a long id at a width of 390", async (context) => {
+    const truckId = "0123456789ABCDEF".repeat(4);
+    context.after(() => cluster.applyUpdates([{ truck_id: truckId, remove: true }]));
+    /** @param {string} selector */
+    const waitUntilOnScreen = (selector) =>
+      waitUntilEqual(async () => {
+        const { x, y, width, height } = await getBounds(page, selector);
+        return x >= 0 && y >= 0 && x + width <= 390 && y + height <= 700;
+      }, true);
+    await page.setViewportSize({ width: 390, height: 700 });
+    await cluster.applyUpdates([createTruck(truckId, 0.5, 5, 12, "", [41.88])]);
+    await waitForTrucks(page, [truckId]);
+    await page.getByRole("gridcell", { name: truckId }).click();
+    await waitForText(page, "#verdict", /^Qualifies/);
+    await waitUntilOnScreen("#verdict");
+    await waitUntilOnScreen("#table-body [role=gridcell]:nth-child(4)");
+    await enterValue("#lat", "91");
+    await waitForText(page, "#banner", /^Invalid query: Latitude is "91"/);
+    await waitUntilOnScreen("#banner");
+  });
+
   test("applies the threshold, each limit and the equipment", async () => {
     await page.fill("#threshold-slider", "0.6");
     await waitForTrucks(page, ["near", MARKUP_ID, "cheap"]);

@@ -16,7 +16,7 @@ import {
   projectPosition,
   unprojectPoint,
 } from "../../server/src/main/resources/console/model/geometry.js";
-import { parseLink, parseQuery } from "../../server/src/main/resources/console/model/query.js";
+import { parseLink, parseQuery, splitCoordinates } from "../../server/src/main/resources/console/model/query.js";
 import { createRow } from "../../server/src/main/resources/console/model/rows.js";
 
 /**
@@ -118,7 +118,7 @@ test("ties go to the nearer truck, and then to the lower id in UTF-8 order", () 
   }
 });
 
-test("a link with one coordinate, or with a name without a value, is invalid", () => {
+test("a link is invalid with one coordinate, a name without a value, or an incomplete ranking", () => {
   for (const [fragment, ...expectedNames] of [
     [""],
     ["threshold=0.5"],
@@ -128,9 +128,22 @@ test("a link with one coordinate, or with a name without a value, is invalid", (
     ["lat=39.74&lon", "lon"],
     ["lon=-104.99&threshold=0.5", "lat"],
     ["lat=1&lon=2&max_distance_miles", "max_distance_miles"],
+    ["order_by=score&weight_price=1&limit=5&sort=-truck_id"],
+    ["order_by=score", "order_by"],
+    ["weight_price=1", "order_by"],
+    ["order_by=cost&limit=2.5&sort=name", "limit", "order_by", "sort"],
     ["equipment&lat=1&lon=2", "equipment"],
   ]) {
     assert.deepEqual([...parseQuery(parseLink(fragment)).errorsByName.keys()], expectedNames, fragment);
+  }
+});
+
+test("two pasted coordinates are split, unless they could be one number", () => {
+  for (const text of ["41.88, -87.63", "41.88,-87.63", " (41.88, -87.63) ", "41.88\t-87.63"]) {
+    assert.deepEqual(splitCoordinates(text), { lat: "41.88", lon: "-87.63" }, text);
+  }
+  for (const text of ["41,88", "-87,63", "41.88", "41,88, -87,63", ""]) {
+    assert.equal(splitCoordinates(text), undefined, text);
   }
 });
 

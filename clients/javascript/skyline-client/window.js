@@ -1,4 +1,4 @@
-/** @import {DetailedMember, Query, Window} from "./messages.js" */
+/** @import {DetailedMember, Query, Truck, Window} from "./messages.js" */
 
 /** As changes of a query, it removes the window. */
 export const NO_WINDOW = { order_by: undefined, score_weights: undefined, limit: undefined, offset: undefined };
@@ -17,7 +17,7 @@ export function mergeChanges(query, changes) {
 
 /**
  * Lower is better.
- * @param {DetailedMember} member
+ * @param {{truck: Pick<Truck, "price_per_mile" | "rating" | "hours_left">, expected_distance_miles: number}} member
  * @param {Window["score_weights"]} weights
  */
 export function computeScore({ truck, expected_distance_miles }, weights) {

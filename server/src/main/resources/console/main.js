@@ -1,7 +1,6 @@
 import { Gateway } from "./api/gateway.js";
 import { Watch } from "./api/watch.js";
 import { MapView } from "./map/map-view.js";
-import { DEFAULT_QUERY } from "./model/query.js";
 import { Store } from "./model/store.js";
 import { AnswerTable } from "./view/answer-table.js";
 import { ClusterHealth } from "./view/cluster-health.js";
@@ -10,17 +9,19 @@ import { mountConnectionStatus } from "./view/connection-status.js";
 import { getElement } from "./view/dom.js";
 import { mountEmptyAnswer } from "./view/empty-answer.js";
 import { ExplainPanel } from "./view/explain-panel.js";
+import { LoadBoard } from "./view/load-board.js";
 import { mountPlot } from "./view/plot.js";
-import { mountQueryForm } from "./view/query-form.js";
+import { QueryForm } from "./view/query-form.js";
 import { mountTokenDialog } from "./view/token-dialog.js";
 
-const VIEW_IDS = ["dispatch", "cluster"];
+const VIEW_IDS = /** @type {const} */ (["dispatch", "cluster"]);
 
-const store = new Store(DEFAULT_QUERY);
+const store = new Store();
 const gateway = new Gateway();
 
 // The form reads the query from the URL, so it precedes the first subscription.
-mountQueryForm(store);
+const form = new QueryForm(store);
+new LoadBoard(store, form);
 const watch = new Watch(store, gateway);
 mountLegend(store);
 mountConnectionStatus(store, gateway);
@@ -29,15 +30,27 @@ mountEmptyAnswer(store, gateway);
 mountTokenDialog(store, gateway, () => watch.connect());
 new ExplainPanel(store, gateway);
 new MapView(store);
-new AnswerTable(store);
+new AnswerTable(store, form);
+
+const showAllButton = getElement("show-all", HTMLElement);
+showAllButton.addEventListener("click", () => form.setValues({ limit: "" }));
+store.observeState(["rowsById", "totalCount"], () => {
+  showAllButton.hidden = store.state.rowsById.size >= store.state.totalCount;
+});
 
 const clusterHealth = new ClusterHealth(gateway);
-for (const selectedViewId of VIEW_IDS) {
-  getElement(`${selectedViewId}-tab`, HTMLElement).addEventListener("click", () => {
-    for (const viewId of VIEW_IDS) {
-      getElement(viewId, HTMLElement).hidden = viewId !== selectedViewId;
-      getElement(`${viewId}-tab`, HTMLElement).ariaCurrent = viewId === selectedViewId ? "page" : null;
+for (const view of VIEW_IDS) {
+  getElement(`${view}-tab`, HTMLElement).addEventListener("click", () => {
+    if (view !== store.state.view) {
+      store.updateState({ view });
+      form.navigation.pushEntry();
     }
-    clusterHealth.setVisible(selectedViewId === "cluster");
   });
 }
+store.observeState(["view"], () => {
+  for (const view of VIEW_IDS) {
+    getElement(view, HTMLElement).hidden = view !== store.state.view;
+    getElement(`${view}-tab`, HTMLElement).ariaCurrent = view === store.state.view ? "page" : null;
+  }
+  clusterHealth.setVisible(store.state.view === "cluster");
+});

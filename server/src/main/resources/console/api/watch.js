@@ -1,16 +1,23 @@
+/** @import {Query} from "../skyline-client/index.js" */
 /** @import {Gateway} from "./gateway.js" */
-/** @import {WatchEvent, WatchRequest} from "./watch-worker.js" */
+/** @import {WatchEvent} from "./watch-worker.js" */
+/** @import {Answer} from "../model/answer.js" */
 /** @import {Store} from "../model/store.js" */
+import { createEmptyAnswer } from "../model/answer.js";
+import { parseLoad } from "../model/loads.js";
 import { isSameQuery } from "../model/query.js";
 import { applyChanges } from "../model/rows.js";
 
-/** Connects the store to the worker: the store's query goes out, and the answer and the connection's state come in. */
+/** The key of the form's query. The other keys are the ids of loads. */
+const FORM_KEY = "";
+
+/** Connects the store to the worker: the queries of the form and the loads go out, and their answers come in. */
 export class Watch {
   #worker = new Worker(new URL("watch-worker.js", import.meta.url), { type: "module" });
   #store;
   #gateway;
-  /** @type {WatchRequest["query"]} Null while the form is invalid. */
-  #sentQuery = null;
+  /** @type {Map<string, Query>} It lacks the form's query while that is invalid. */
+  #sentQueries = new Map();
 
   /**
    * @param {Store} store
@@ -19,57 +26,88 @@ export class Watch {
   constructor(store, gateway) {
     this.#store = store;
     this.#gateway = gateway;
-    this.#worker.addEventListener("message", (event) => this.#onEvent(event.data));
+    this.#worker.addEventListener("message", ({ data }) => this.#onEvent(data.key, data.event));
     this.#worker.addEventListener("error", () => {
       const error = { code: "INTERNAL", message: "The connection's worker failed. Reload the page" };
-      store.updateState({ connection: "ended", error });
+      this.#sentQueries.forEach((_, key) => this.#onEvent(key, { connection: "ended", error }));
     });
     this.connect();
-    store.observeState(["query", "formError"], () => this.#sendQuery());
+    store.observeState(["query", "formError", "loads"], () => this.#sendQueries());
   }
 
   /** Opens a new connection with the gateway's current token. */
   connect() {
-    this.#sendQuery(this.#gateway.options);
+    this.#worker.postMessage({ options: this.#gateway.options });
+    this.#sentQueries.clear();
+    this.#sendQueries();
   }
 
-  /** @param {WatchRequest["options"]} [options] */
-  #sendQuery(options) {
-    const query = this.#store.state.formError ? null : this.#store.state.query;
-    if (options || query !== this.#sentQuery) {
-      this.#sentQuery = query;
-      this.#worker.postMessage({ query, options });
+  #sendQueries() {
+    const { query, formError, loads } = this.#store.state;
+    const queries = new Map(loads.map((load) => [load.id, parseLoad(load).query]));
+    if (!formError) {
+      queries.set(FORM_KEY, query);
     }
-    if (!query) {
-      this.#clearAnswer();
-      this.#store.updateState({ connection: "connecting", error: undefined });
+    for (const key of this.#sentQueries.keys()) {
+      if (!queries.has(key)) {
+        this.#worker.postMessage({ key, query: null });
+        this.#updateAnswer(key, createEmptyAnswer());
+        this.#store.state.answersByLoadId.delete(key);
+      }
     }
+    for (const [key, newQuery] of queries) {
+      if (!isSameQuery(newQuery, this.#sentQueries.get(key) ?? null)) {
+        this.#worker.postMessage({ key, query: newQuery });
+      }
+    }
+    this.#sentQueries = queries;
   }
 
-  /** @param {WatchEvent} event */
-  #onEvent(event) {
-    const store = this.#store;
-    if (!this.#sentQuery) {
+  /**
+   * @param {string} key
+   * @param {WatchEvent} event
+   */
+  #onEvent(key, event) {
+    if (!this.#sentQueries.has(key)) {
       return;
     }
+    const { rowsById, answeredQuery } = this.#getAnswer(key);
     if ("connection" in event) {
-      store.updateState({ connection: event.connection, error: event.error });
-      if (event.connection === "ended") {
-        this.#clearAnswer();
-      }
-    } else if (event.changes.reset || store.state.answeredQuery) {
-      if (applyChanges(store.state.rowsById, event.changes)) {
-        store.markChanged("rowsById");
-      }
-      if (!isSameQuery(event.query, store.state.answeredQuery)) {
-        store.updateState({ answeredQuery: event.query });
+      const { connection, error } = event;
+      this.#updateAnswer(key, { ...(connection === "ended" && createEmptyAnswer()), connection, error });
+    } else if (event.changes.reset || answeredQuery) {
+      if (applyChanges(rowsById, event.changes) && key === FORM_KEY) {
+        this.#store.markChanged("rowsById");
       }
       const queuedMs = Math.max(0, Date.now() - event.postedAtMs);
-      store.updateState({ freshAtMs: performance.now() - event.ageMs - queuedMs });
+      this.#updateAnswer(key, {
+        rowsById,
+        answeredQuery: isSameQuery(event.query, answeredQuery) ? answeredQuery : event.query,
+        totalCount: event.totalCount,
+        freshAtMs: performance.now() - event.ageMs - queuedMs,
+      });
     }
   }
 
-  #clearAnswer() {
-    this.#store.updateState({ rowsById: new Map(), answeredQuery: null, freshAtMs: -Infinity });
+  /**
+   * @param {string} key
+   * @returns {Answer}
+   */
+  #getAnswer(key) {
+    const { state } = this.#store;
+    return key === FORM_KEY ? state : (state.answersByLoadId.get(key) ?? createEmptyAnswer());
+  }
+
+  /**
+   * @param {string} key
+   * @param {Partial<Answer>} changes
+   */
+  #updateAnswer(key, changes) {
+    if (key === FORM_KEY) {
+      this.#store.updateState(changes);
+    } else {
+      this.#store.state.answersByLoadId.set(key, { ...this.#getAnswer(key), ...changes });
+      this.#store.markChanged("answersByLoadId");
+    }
   }
 }

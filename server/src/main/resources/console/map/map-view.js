@@ -1,6 +1,6 @@
 /** @import {Point} from "../model/geometry.js" */
 /** @import {Store} from "../model/store.js" */
-import { formatInteger } from "../model/columns.js";
+import { formatInteger, formatTruckCount } from "../model/columns.js";
 import {
   EARTH_RADIUS_MILES,
   clampValue,
@@ -43,6 +43,8 @@ export class MapView {
   /** @type {Viewport} */
   #viewport = new Viewport(this.#basemap);
   #isFitted = false;
+  /** Whether the view is as it was fitted to the answer. It then follows trucks that appear outside it. */
+  #followsAnswer = false;
   /** @type {number | undefined} */
   #shownRadiusMiles;
   #shownPickup = { lat: NaN, lon: NaN };
@@ -60,13 +62,18 @@ export class MapView {
     store.observeState(["query"], () => this.#followQuery());
     store.observeState(["explained"], () => this.#followExplanation());
     store.observeState(["answeredQuery"], () => this.#surface.requestDraw());
+    store.observeState(["rowsById"], () => {
+      if (this.#followsAnswer && this.#countHiddenTrucks() > 0) {
+        this.#isFitted = false;
+      }
+    });
   }
 
   /** Fits the view to a new radius, and to a pickup that was not set on the map. */
   #followQuery() {
     const { pickup, max_distance_miles } = this.#store.state.query;
     const isNewPickup = pickup.lat !== this.#shownPickup.lat || pickup.lon !== this.#shownPickup.lon;
-    if (isNewPickup || max_distance_miles !== this.#shownRadiusMiles) {
+    if (isNewPickup || max_distance_miles !== this.#shownRadiusMiles || this.#followsAnswer) {
       this.#shownPickup = pickup;
       this.#shownRadiusMiles = max_distance_miles;
       this.#isFitted = false;
@@ -110,6 +117,7 @@ export class MapView {
     getElement("zoom-in", HTMLElement).addEventListener("click", () => this.#zoomMap(2));
     getElement("zoom-out", HTMLElement).addEventListener("click", () => this.#zoomMap(0.5));
     getElement("zoom-fit", HTMLElement).addEventListener("click", () => this.#fitAnswer());
+    getElement("hidden-trucks", HTMLElement).addEventListener("click", () => this.#fitAnswer([]));
   }
 
   #addPickupControls() {
@@ -120,6 +128,7 @@ export class MapView {
       const direction = DIRECTIONS_BY_KEY[event.key];
       if (direction) {
         event.preventDefault();
+        this.#revealPoint(projectPosition(this.#store.state.query.pickup));
         const step = event.shiftKey ? PAN_STEP : PICKUP_STEP;
         this.#movePickup(direction.x * step, direction.y * step);
       }
@@ -167,6 +176,7 @@ export class MapView {
     const digitCount = Math.ceil(Math.log10(this.#viewport.scale / 360)) + 1;
     const pickup = { lat: Number(lat.toFixed(digitCount)), lon: Number(lon.toFixed(digitCount)) };
     this.#shownPickup = pickup;
+    this.#followsAnswer = false;
     this.#store.updateState({ query: { ...this.#store.state.query, pickup } });
   }
 
@@ -192,11 +202,17 @@ export class MapView {
     this.#onViewportChange();
   }
 
-  #fitAnswer() {
+  /** @param {Point[]} [circlePoints] If there are any, the view fits those instead of the trucks. */
+  #fitAnswer(circlePoints = this.#listCirclePoints()) {
     const { query, rowsById } = this.#store.state;
-    const circlePoints = this.#listCirclePoints();
     this.#viewport.fitPoints(projectPosition(query.pickup), circlePoints.length > 0 ? circlePoints : rowsById.values());
     this.#onViewportChange();
+    // The whole world may be wider than the map.
+    this.#followsAnswer = circlePoints.length === 0 && this.#countHiddenTrucks() === 0;
+  }
+
+  #countHiddenTrucks() {
+    return [...this.#store.state.rowsById.values()].filter((row) => !this.#isVisible(row)).length;
   }
 
   /** @param {Point} point */
@@ -214,6 +230,7 @@ export class MapView {
 
   #onViewportChange() {
     this.#isFitted = true;
+    this.#followsAnswer = false;
     this.#basemap.requestDraw();
     this.#surface.requestDraw();
   }
@@ -248,6 +265,10 @@ export class MapView {
     }
     this.#drawDistanceLimit(context);
     this.#layer.drawTrucks(context);
+    const hiddenCount = this.#countHiddenTrucks();
+    const note = getElement("hidden-trucks", HTMLElement);
+    note.hidden = hiddenCount === 0;
+    setText(note, `${formatTruckCount(hiddenCount)} outside the map`);
   }
 
   /** Returns the outline of the distance limit, or nothing if there is none. */

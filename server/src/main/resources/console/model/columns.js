@@ -2,6 +2,7 @@
 
 /**
  * @typedef {object} Column
+ * @property {string} key Its name in a link.
  * @property {string} title
  * @property {(row: Row) => string} formatCell
  * @property {(left: Row, right: Row) => number} compareRows
@@ -35,6 +36,11 @@ export function formatProbability(probability) {
   return (probability < 1 - 1e-9 ? Math.min(probability, 0.999) : 1).toFixed(3);
 }
 
+/** @param {number} count */
+export function formatTruckCount(count) {
+  return `${formatInteger(count)} ${count === 1 ? "truck" : "trucks"}`;
+}
+
 /** @param {number} ageMs */
 export function formatAge(ageMs) {
   const seconds = Math.max(0, Math.floor(ageMs / 1000));
@@ -48,12 +54,14 @@ export function formatAge(ageMs) {
 }
 
 /**
+ * @param {string} key
  * @param {string} title
  * @param {(row: Row) => string} formatCell
  * @returns {Column}
  */
-function createTextColumn(title, formatCell) {
+function createTextColumn(key, title, formatCell) {
   return {
+    key,
     title,
     formatCell,
     compareRows: (left, right) => TEXT_COLLATOR.compare(formatCell(left), formatCell(right)),
@@ -61,14 +69,16 @@ function createTextColumn(title, formatCell) {
 }
 
 /**
+ * @param {string} key
  * @param {string} title
  * @param {(row: Row) => number} getValue
  * @param {(value: number) => string} formatValue
  * @param {"higher" | "lower"} betterDirection
  * @returns {NumericColumn}
  */
-function createNumericColumn(title, getValue, formatValue, betterDirection) {
+export function createNumericColumn(key, title, getValue, formatValue, betterDirection) {
   return {
+    key,
     title,
     getValue,
     formatValue,
@@ -78,12 +88,24 @@ function createNumericColumn(title, getValue, formatValue, betterDirection) {
   };
 }
 
-export const PRICE = createNumericColumn("Price ($/mi)", (row) => row.price, createNumberFormat(3), "lower");
-export const RATING = createNumericColumn("Rating", (row) => row.rating, formatHundredths, "higher");
-export const HOURS = createNumericColumn("Hours", (row) => row.hours, formatHundredths, "higher");
-export const DISTANCE = createNumericColumn("Distance (mi)", (row) => row.distance, createNumberFormat(1), "lower");
+export const PRICE = createNumericColumn(
+  "price_per_mile",
+  "Price ($/mi)",
+  (row) => row.price,
+  createNumberFormat(3),
+  "lower",
+);
+export const RATING = createNumericColumn("rating", "Rating", (row) => row.rating, formatHundredths, "higher");
+export const HOURS = createNumericColumn("hours_left", "Hours", (row) => row.hours, formatHundredths, "higher");
+export const DISTANCE = createNumericColumn(
+  "distance",
+  "Distance (mi)",
+  (row) => row.distance,
+  createNumberFormat(1),
+  "lower",
+);
 const PROBABILITY = {
-  ...createNumericColumn("Probability", (row) => row.probability, formatProbability, "higher"),
+  ...createNumericColumn("probability", "Probability", (row) => row.probability, formatProbability, "higher"),
   // Probabilities that differ only by the rounding of their sums are ties.
   /** @type {Column["compareRows"]} */
   compareRows: (left, right) => Math.round(left.probability * 1e12) - Math.round(right.probability * 1e12),
@@ -91,6 +113,7 @@ const PROBABILITY = {
 
 /** @type {Column} */
 const FIX_AGE = {
+  key: "fix_age",
   title: "Fix age",
   formatCell: (row) => formatAge(Date.now() - row.fixTimeMs),
   compareRows: (left, right) => right.fixTimeMs - left.fixTimeMs,
@@ -100,10 +123,10 @@ export const PLOT_COLUMNS = [PRICE, RATING, HOURS, DISTANCE, PROBABILITY];
 
 /** @type {Column[]} */
 export const TABLE_COLUMNS = [
-  createTextColumn("Truck", (row) => row.id),
+  createTextColumn("truck_id", "Truck", (row) => row.id),
   ...PLOT_COLUMNS,
   FIX_AGE,
-  createTextColumn("Equipment", (row) => row.equipment),
+  createTextColumn("equipment", "Equipment", (row) => row.equipment),
 ];
 
 /** @param {Row} row */

@@ -1,22 +1,30 @@
-/** @import {ApiError, Query, QueryState} from "../skyline-client/index.js" */
+/** @import {Query} from "../skyline-client/index.js" */
+/** @import {Answer} from "./answer.js" */
 /** @import {NumericColumn} from "./columns.js" */
+/** @import {Load} from "./loads.js" */
+/** @import {Ranking} from "./query.js" */
 /** @import {Row} from "./rows.js" */
+import { createEmptyAnswer } from "./answer.js";
 import { RATING } from "./columns.js";
+import { DEFAULT_QUERY, DEFAULT_RANKING } from "./query.js";
 
 /**
- * @typedef {object} State
+ * @typedef {object} PageState
+ * @property {"dispatch" | "cluster"} view
  * @property {Query} query The form's query. While `formError` is set, it has only the valid values.
+ * @property {Ranking} ranking
+ * @property {string} link The form's applied text, as a URL fragment.
  * @property {string} formError Why the form or the link is invalid, or the empty string. There is no answer meanwhile.
  * @property {boolean} isEditing Whether the form has text that is not applied yet.
- * @property {Query | null} answeredQuery What `rowsById` answers. It trails `query` during a move.
- * @property {Map<string, Row>} rowsById The answer. It is mutated in place.
- * @property {number} freshAtMs When the gateway sent the latest fresh frame, in the time of performance.now().
- * @property {QueryState} connection
- * @property {ApiError | undefined} error
+ * @property {Load[]} loads
+ * @property {string | null} selectedLoadId The load that the form edits, unless it has been removed.
+ * @property {Map<string, Answer>} answersByLoadId It is mutated in place.
  * @property {NumericColumn} colorColumn
  * @property {string | null} selectedId
  * @property {{truck: Row, rivals: Row[]} | null} explained The latest explanation of the selected truck.
  */
+
+/** @typedef {PageState & Answer} State The answer is that of the form's query. */
 
 /** The state that the views share. Observers run once per animation frame, however many changes preceded it. */
 export class Store {
@@ -25,18 +33,19 @@ export class Store {
   /** @type {{keys: (keyof State)[], callback: () => void}[]} */
   #observers = [];
 
-  /** @param {Query} query */
-  constructor(query) {
+  constructor() {
     /** @type {Readonly<State>} */
     this.state = {
-      query,
+      ...createEmptyAnswer(),
+      view: "dispatch",
+      query: DEFAULT_QUERY,
+      ranking: DEFAULT_RANKING,
+      link: "",
       formError: "",
       isEditing: false,
-      answeredQuery: null,
-      freshAtMs: -Infinity,
-      rowsById: new Map(),
-      connection: "connecting",
-      error: undefined,
+      loads: [],
+      selectedLoadId: null,
+      answersByLoadId: new Map(),
       colorColumn: RATING,
       selectedId: null,
       explained: null,

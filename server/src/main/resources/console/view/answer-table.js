@@ -1,14 +1,18 @@
 /** @import {Column} from "../model/columns.js" */
 /** @import {Row} from "../model/rows.js" */
 /** @import {Store} from "../model/store.js" */
-import { DISTANCE, TABLE_COLUMNS, sortRows } from "../model/columns.js";
+/** @import {QueryForm} from "./query-form.js" */
+import { DISTANCE, sortRows } from "../model/columns.js";
 import { clampValue } from "../model/geometry.js";
+import { ORDER_NAMES } from "../model/query.js";
+import { getTableOrder, listTableColumns } from "../model/ranking.js";
 import { createElement, getElement, setText } from "./dom.js";
 
 const ROW_HEIGHT = 28;
 const OVERSCAN_ROW_COUNT = 4;
 const MIN_ID_WIDTH = 64;
-const MAX_ID_WIDTH = 640;
+/** A longer id is cut, so that the other columns stay in view. */
+const MAX_ID_WIDTH_SHARE = 0.35;
 /** The indent and the padding of the first cell in dispatch.css. */
 const ID_PADDING = 22;
 /** The right padding of a cell in dispatch.css. */
@@ -21,9 +25,9 @@ export class AnswerTable {
   #grid = getElement("table", HTMLElement);
   #header = getElement("table-header", HTMLElement);
   #body = getElement("table-body", HTMLElement);
-  /** @type {Column} */
-  #sortColumn = DISTANCE;
-  #isDescending = false;
+  #form;
+  /** @type {Column[]} */
+  #columns = [];
   /** @type {Row[]} */
   #rows = [];
   /** @type {HTMLElement[]} */
@@ -31,22 +35,21 @@ export class AnswerTable {
   #idWidth = MIN_ID_WIDTH;
   #textMeter = /** @type {CanvasRenderingContext2D} */ (createElement("canvas", {}).getContext("2d"));
 
-  /** @param {Store} store */
-  constructor(store) {
+  /**
+   * @param {Store} store
+   * @param {QueryForm} form
+   */
+  constructor(store, form) {
     this.#store = store;
-    for (const column of TABLE_COLUMNS) {
-      const button = createElement("button", { type: "button" }, column.title);
-      button.addEventListener("click", () => this.#selectSortColumn(column));
-      this.#header.append(createElement("div", { role: "columnheader" }, button));
-    }
-    this.#renderHeader();
+    this.#form = form;
     const { fontSize, fontFamily } = getComputedStyle(this.#grid);
     this.#textMeter.font = `${fontSize} ${fontFamily}`;
-    store.observeState(["answeredQuery"], () => {
+    store.observeState(["ranking"], () => this.#renderHeader());
+    store.observeState(["answeredQuery", "ranking"], () => {
       this.#grid.scrollTop = 0;
       this.#idWidth = MIN_ID_WIDTH;
     });
-    store.observeState(["rowsById", "answeredQuery"], () => this.#sortRows());
+    store.observeState(["rowsById", "answeredQuery", "ranking"], () => this.#sortRows());
     store.observeState(["selectedId"], () => this.#revealSelection());
     this.#grid.addEventListener("scroll", () => this.#renderRows());
     this.#grid.addEventListener("keydown", (event) => this.#onKeyDown(event));
@@ -54,20 +57,39 @@ export class AnswerTable {
     setInterval(() => this.#renderRows(), AGE_REFRESH_INTERVAL_MS);
   }
 
-  /** @param {Column} column */
-  #selectSortColumn(column) {
-    this.#isDescending = column === this.#sortColumn ? !this.#isDescending : column.isHigherBetter === true;
-    this.#sortColumn = column;
-    this.#grid.scrollTop = 0;
-    this.#renderHeader();
-    this.#sortRows();
+  /**
+   * A criterion becomes the ranking. Any other column, and the reverse order, only sort the rows that are shown.
+   * @param {string} key
+   */
+  #selectSortColumn(key) {
+    const { column, isReversed } = getTableOrder(this.#store.state.ranking);
+    if (key === column.key && !isReversed) {
+      this.#form.setValues({ sort: `-${key}` });
+    } else {
+      this.#form.setValues(ORDER_NAMES.includes(key) ? { order_by: key, sort: "" } : { sort: key });
+    }
   }
 
   #renderHeader() {
-    const direction = this.#isDescending ? "descending" : "ascending";
-    TABLE_COLUMNS.forEach((column, index) => {
-      this.#header.children[index].ariaSort = column === this.#sortColumn ? direction : null;
+    const { ranking } = this.#store.state;
+    const columns = listTableColumns(ranking);
+    if (columns.length !== this.#columns.length) {
+      this.#rowElements.splice(0).forEach((element) => element.remove());
+      this.#header.replaceChildren(...columns.map((column) => this.#createHeaderCell(column)));
+    }
+    this.#columns = columns;
+    this.#grid.classList.toggle("scored", ranking.order_by === "score");
+    const { column, isDescending } = getTableOrder(ranking);
+    columns.forEach(({ key }, index) => {
+      this.#header.children[index].ariaSort = key === column.key ? (isDescending ? "descending" : "ascending") : null;
     });
+  }
+
+  /** @param {Column} column */
+  #createHeaderCell({ key, title }) {
+    const button = createElement("button", { type: "button" }, title);
+    button.addEventListener("click", () => this.#selectSortColumn(key));
+    return createElement("div", { role: "columnheader" }, button);
   }
 
   #sortRows() {
@@ -77,7 +99,9 @@ export class AnswerTable {
     if (rows.size < rowsById.size) {
       rowsById.forEach((row) => rows.add(row));
     }
-    this.#rows = sortRows(rows, this.#sortColumn, this.#isDescending);
+    const { column, isDescending } = getTableOrder(this.#store.state.ranking);
+    this.#rows = sortRows(rows, column, isDescending);
+    getElement("radius-note", HTMLElement).hidden = !this.#rows.some((row) => this.#isBeyondRadius(row));
     this.#body.style.height = `${this.#rows.length * ROW_HEIGHT}px`;
     this.#grid.ariaRowCount = String(this.#rows.length + 1);
     this.#renderRows();
@@ -97,7 +121,8 @@ export class AnswerTable {
     const widths = this.#rows
       .slice(firstIndex, firstIndex + elementCount)
       .map(({ id }) => this.#textMeter.measureText(id).width);
-    this.#idWidth = clampValue(Math.ceil(Math.max(0, ...widths)) + ID_PADDING, this.#idWidth, MAX_ID_WIDTH);
+    const idWidth = Math.max(this.#idWidth, Math.ceil(Math.max(0, ...widths)) + ID_PADDING);
+    this.#idWidth = Math.min(idWidth, Math.max(MIN_ID_WIDTH, MAX_ID_WIDTH_SHARE * this.#grid.clientWidth));
     this.#grid.style.setProperty("--id-width", `${this.#idWidth}px`);
     this.#markClippedCells();
   }
@@ -114,7 +139,7 @@ export class AnswerTable {
   }
 
   #createRowElement() {
-    const cells = TABLE_COLUMNS.map(() => createElement("div", { role: "gridcell" }));
+    const cells = this.#columns.map(() => createElement("div", { role: "gridcell" }));
     cells[0].className = "truck-id";
     const element = createElement("div", { role: "row", class: "table-row" }, ...cells);
     // The row under the pointer can change before the button is released.
@@ -134,10 +159,21 @@ export class AnswerTable {
     element.ariaRowIndex = String(index + 2);
     element.ariaSelected = String(isSelected);
     element.children[0].setAttribute("title", row.id);
-    TABLE_COLUMNS.forEach((column, columnIndex) => setText(element.children[columnIndex], column.formatCell(row)));
+    this.#columns.forEach((column, columnIndex) => {
+      const mark = column === DISTANCE && this.#isBeyondRadius(row) ? "* " : "";
+      setText(element.children[columnIndex], mark + column.formatCell(row));
+    });
     if (isSelected) {
       this.#grid.setAttribute("aria-activedescendant", element.id);
     }
+  }
+
+  /**
+   * Such a truck is a member because some of its fixes are within the radius.
+   * @param {Row} row
+   */
+  #isBeyondRadius({ distance }) {
+    return distance > (this.#store.state.answeredQuery?.max_distance_miles ?? Infinity);
   }
 
   #revealSelection() {

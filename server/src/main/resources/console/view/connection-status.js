@@ -1,7 +1,9 @@
+/** @import {Query} from "../skyline-client/index.js" */
+/** @import {Answer} from "../model/answer.js" */
 /** @import {Gateway} from "../api/gateway.js" */
 /** @import {State, Store} from "../model/store.js" */
 import { Poller } from "../api/poller.js";
-import { formatAge, formatInteger } from "../model/columns.js";
+import { formatAge, formatInteger, formatTruckCount } from "../model/columns.js";
 import { isSameQuery } from "../model/query.js";
 import { getElement, setText } from "./dom.js";
 
@@ -66,7 +68,7 @@ export function mountConnectionStatus(store, gateway) {
     const advice = isReplaced ? "Another cluster has this address now. Reload the page to start from its state." : "";
     const cause =
       error && status !== "unauthenticated" && status !== "unavailable" && `${error.message} (${error.code}).`;
-    const details = [message, cause, advice].filter(Boolean).join(" ");
+    const details = [formError, message, cause, advice].filter(Boolean).join(" ");
     banner.hidden = details === "";
     setText(banner, `${label}: ${details}`);
     setText(getElement("query-error", HTMLElement), formError && `Not applied. ${formError}`);
@@ -84,7 +86,7 @@ export function mountConnectionStatus(store, gateway) {
     isPolling = isSilent;
     showStatus();
   });
-  store.observeState(["query", "answeredQuery", "rowsById", "isEditing"], () =>
+  store.observeState(["query", "answeredQuery", "rowsById", "totalCount", "isEditing"], () =>
     setText(summary, summarizeAnswer(store.state)),
   );
 
@@ -102,7 +104,17 @@ export function mountConnectionStatus(store, gateway) {
 }
 
 /**
- * @param {State} state
+ * Returns the badge of a load's answer.
+ * @param {Query} query
+ * @param {Answer} answer
+ */
+export function describeAnswer(query, answer) {
+  const status = selectStatus({ ...answer, query, formError: "", isEditing: false });
+  return { ...DESCRIPTIONS[status], isLive: status === "live" };
+}
+
+/**
+ * @param {Answer & Pick<State, "query" | "formError" | "isEditing">} state
  * @returns {keyof typeof DESCRIPTIONS}
  */
 function selectStatus({ connection, error, formError, isEditing, query, answeredQuery, freshAtMs }) {
@@ -122,7 +134,7 @@ function selectStatus({ connection, error, formError, isEditing, query, answered
 }
 
 /** @param {State} state */
-function summarizeAnswer({ query, answeredQuery, rowsById, isEditing }) {
+function summarizeAnswer({ query, answeredQuery, rowsById, totalCount, isEditing }) {
   if (isEditing) {
     return "Press Enter to apply the form";
   }
@@ -130,7 +142,7 @@ function summarizeAnswer({ query, answeredQuery, rowsById, isEditing }) {
     return "No answer";
   }
   const { pickup, threshold } = answeredQuery;
-  const count = `${formatInteger(rowsById.size)} ${rowsById.size === 1 ? "truck" : "trucks"}`;
+  const count = `${rowsById.size < totalCount ? `Best ${formatInteger(rowsById.size)} of ` : ""}${formatTruckCount(totalCount)}`;
   const prefix = isSameQuery(query, answeredQuery) ? "" : "Updating… ";
   return `${prefix}${count} for ${pickup.lat}, ${pickup.lon} at threshold ${threshold}`;
 }

@@ -39,6 +39,10 @@ export class ExplainPanel {
       if (!this.#isEditing) {
         this.#input.value = store.state.selectedId ?? "";
       }
+      if (store.state.selectedId !== null) {
+        // On a small screen, the panel is below the table.
+        getElement("explain", HTMLElement).scrollIntoView({ block: "nearest" });
+      }
     });
     this.#input.addEventListener("input", () => {
       this.#isEditing = true;
@@ -54,18 +58,34 @@ export class ExplainPanel {
   }
 
   #restartPolling() {
-    const { selectedId, query, formError } = this.#store.state;
+    const { selectedId, formError } = this.#store.state;
     if (selectedId === null || formError) {
       this.#poller.stop();
     } else {
-      this.#poller.start(() => this.#gateway.client.explainTruck(selectedId, query), DEBOUNCE_MS);
+      this.#poller.start(() => this.#explainTruck(selectedId), DEBOUNCE_MS);
     }
     this.#render();
   }
 
+  /**
+   * An id may begin or end with a space, but a pasted one usually does so by accident.
+   * @param {string} truckId
+   */
+  async #explainTruck(truckId) {
+    const trimmedId = truckId.trim();
+    const { client } = this.#gateway;
+    if (trimmedId !== truckId && trimmedId !== "" && !(await client.getTruck(truckId).catch(() => undefined))) {
+      if (this.#store.state.selectedId === truckId) {
+        this.#store.updateState({ selectedId: trimmedId });
+      }
+      return client.explainTruck(trimmedId, this.#store.state.query);
+    }
+    return client.explainTruck(truckId, this.#store.state.query);
+  }
+
   #render() {
     const { error, ageMs, isOverdue } = this.#poller;
-    const { query, answeredQuery, rowsById, connection } = this.#store.state;
+    const { query, answeredQuery, rowsById, totalCount, connection } = this.#store.state;
     const response = error ? undefined : this.#poller.result;
     if (response !== this.#shownResponse) {
       this.#shownResponse = response;
@@ -79,7 +99,9 @@ export class ExplainPanel {
     const contradictsAnswer =
       connection === "live" &&
       isSameQuery(query, answeredQuery) &&
-      rowsById.has(response.truck.truck_id) !== response.in_answer;
+      rowsById.has(response.truck.truck_id) !== response.in_answer &&
+      // A member may be outside the window.
+      (!response.in_answer || rowsById.size === totalCount);
     if (contradictsAnswer) {
       this.#poller.skipInterval();
     }

@@ -1,0 +1,219 @@
+// The dispatcher's board. No truck beats another: a higher index is dearer, has more hours, and is nearer to Chicago.
+/** @import {Browser, BrowserContext, Page} from "playwright-core" */
+import assert from "node:assert/strict";
+import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+import {
+  BROWSER_NAMES,
+  TIMEOUT_MS,
+  VIEWPORT,
+  launchBrowser,
+  readRows,
+  waitForText,
+  waitUntilEqual,
+} from "../support/browser.js";
+import { Cluster } from "../support/cluster.js";
+
+const FLEET = Array.from({ length: 60 }, (_, index) => ({
+  truck_id: `T${index}`,
+  price_per_mile: 1 + index / 100,
+  rating: 4,
+  hours_left: 1 + index / 10,
+  fixes: [{ lat: 43 - index / 100, lon: -87.63 }],
+}));
+const MARKUP_NAME = "<b>Steel</b> & co";
+
+const cluster = new Cluster();
+before(() => cluster.startNodes());
+after(() => cluster.stopAndDelete());
+
+BROWSER_NAMES.forEach((browserName) => describe(`board in ${browserName}`, () => defineTests(browserName)));
+
+/**
+ * Waits for the cards, each as its name, its badge, its note and its trucks.
+ * @param {Page} page
+ * @param {string[][]} expectedCards
+ */
+function waitForCards(page, ...expectedCards) {
+  const selector = ".load-name, .badge, button:not([hidden]) > .truck-id, .load-note";
+  return waitUntilEqual(
+    () =>
+      page
+        .locator(".load")
+        .evaluateAll(
+          (cards, parts) => cards.map((card) => [...card.querySelectorAll(parts)].map((part) => part.textContent)),
+          selector,
+        ),
+    expectedCards,
+  );
+}
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ */
+async function addLoad(page, name) {
+  await page.fill("#load-name", name);
+  await page.press("#load-name", "Enter");
+}
+
+/**
+ * @param {Page} page
+ * @param {string[]} expectedIds
+ */
+function waitForFirstRows(page, ...expectedIds) {
+  return waitUntilEqual(async () => (await readRows(page)).slice(0, expectedIds.length).map(([id]) => id), expectedIds);
+}
+
+/** @param {(typeof BROWSER_NAMES)[number]} browserName */
+function defineTests(browserName) {
+  const nearCard = ["Near", "Live", "T59", "T58", "T57", "60 trucks, by distance"];
+  const cheapCard = [MARKUP_NAME, "Live", "T0", "T1", "T2", "60 trucks, by price"];
+  /** @type {Browser} */
+  let browser;
+  /** @type {BrowserContext} */
+  let context;
+  /** @type {Page} */
+  let page;
+  /** @type {string[]} */
+  let errors;
+
+  before(async () => {
+    browser = await launchBrowser(browserName);
+  });
+
+  after(() => browser?.close());
+
+  beforeEach(async () => {
+    await cluster.applyUpdates(FLEET);
+    errors = [];
+    context = await browser.newContext({ viewport: VIEWPORT });
+    context.setDefaultTimeout(TIMEOUT_MS);
+    page = await context.newPage();
+    page.on("pageerror", ({ message }) => /establish a connection/.test(message) || errors.push(message));
+    await page.goto(cluster.url);
+    await waitForFirstRows(page, "T59", "T58");
+    await addLoad(page, "Near");
+    await addLoad(page, MARKUP_NAME);
+    await page.selectOption("#order_by", "Price");
+    await waitForCards(page, nearCard, cheapCard);
+  });
+
+  afterEach(async () => {
+    await context.close();
+    assert.deepEqual(errors, []);
+  });
+
+  test("keeps its loads live on one connection, and through a reload", async () => {
+    await page.reload();
+    await waitForCards(page, nearCard, cheapCard);
+    await waitForText(page, ".load-name[aria-current=true]", /Steel/);
+    await waitUntilEqual(async () => {
+      const metrics = await (await fetch(`${cluster.url}/metrics`)).text();
+      return ["streams", "queries"].map((name) =>
+        Number(new RegExp(`^skyline_gateway_${name} (.*)`, "m").exec(metrics)?.[1]),
+      );
+    }, [1, 3]);
+    await cluster.applyUpdates([{ truck_id: "T58", remove: true }]);
+    await waitForCards(
+      page,
+      ["Near", "Live", "T59", "T57", "T56", "59 trucks, by distance"],
+      cheapCard.with(-1, "59 trucks, by price"),
+    );
+  });
+
+  test("marks a load whose best truck has changed until it is clicked, also while the page was closed", async () => {
+    await cluster.applyUpdates([{ truck_id: "T59", remove: true }]);
+    const changedCard = ["Near", "Live", "T58", "T57", "T56", "Best truck changed, was T59"];
+    await waitForCards(page, changedCard, cheapCard.with(-1, "59 trucks, by price"));
+    await page.goto(`${cluster.url}/healthz`);
+    await cluster.applyUpdates([{ truck_id: "T0", remove: true }]);
+    await page.goto(cluster.url);
+    const otherCard = [MARKUP_NAME, "Live", "T1", "T2", "T3", "Best truck changed, was T0"];
+    await waitForCards(page, changedCard, otherCard);
+
+    await page.locator(".best-trucks").getByRole("button", { name: "T57" }).click();
+    await waitForCards(page, changedCard.with(-1, "58 trucks, by distance"), otherCard);
+    await waitForText(page, "#explained-id", /^T57$/);
+    await waitForText(page, ".load-name[aria-current=true]", /^Near$/);
+  });
+
+  test("ranks by weights", async () => {
+    await page.selectOption("#order_by", "Weights");
+    await page.fill("#weight_distance", "0.1");
+    await page.press("#weight_distance", "Enter");
+    await waitForCards(page, nearCard, [MARKUP_NAME, "Live", "T59", "T58", "T57", "60 trucks, by score"]);
+    await waitUntilEqual(async () => (await readRows(page))[0].slice(0, 3), ["T59", "5.252", "1.590"]);
+    await page.fill("#weight_distance", "");
+    await page.fill("#weight_price", "");
+    await page.press("#weight_price", "Enter");
+    await waitForText(page, "#banner", /^Invalid query: A score needs at least one weight/);
+    await page.selectOption("#order_by", "Hours");
+    await waitForCards(page, nearCard, [MARKUP_NAME, "Live", "T59", "T58", "T57", "60 trucks, by hours"]);
+  });
+
+  test("shows the best trucks or the whole answer, and explains a member outside the window", async () => {
+    const readPlot = () =>
+      page.locator("#plot-canvas").evaluate((canvas) => /** @type {HTMLCanvasElement} */ (canvas).toDataURL());
+    await waitForText(page, "#answer-summary", /^Best 20 of 60 trucks for/);
+    await waitForFirstRows(page, "T0", "T1");
+    const windowPlot = await readPlot();
+    await page.click("#show-all");
+    await waitForText(page, "#answer-summary", /^60 trucks for/);
+    await waitUntilEqual(async () => (await readPlot()) === windowPlot, false);
+    await page.selectOption("#limit", "Best 20");
+    await waitForText(page, "#answer-summary", /^Best 20 of 60 trucks for/);
+    await page.fill("#explain-id", "T40");
+    await page.press("#explain-id", "Enter");
+    await waitForText(page, "#verdict", /^Qualifies/);
+    await waitForCards(page, nearCard, cheapCard);
+  });
+
+  test("lets a link change no load, and undoes an edit with Back", async () => {
+    await page.fill("#max_price_per_mile", "1.01");
+    await page.press("#max_price_per_mile", "Enter");
+    await waitForCards(page, nearCard, [MARKUP_NAME, "Live", "T0", "T1", "2 trucks, by price"]);
+    await page.evaluate(() => history.back());
+    await waitForCards(page, nearCard, cheapCard);
+    await page.goto(`${cluster.url}/#lat=44&lon=-87.63&order_by=hours_left&limit=5`);
+    await waitForText(page, "#answer-summary", /^Best 5 of 60 trucks for 44, /);
+    assert.equal(await page.locator(".load-name[aria-current=true]").count(), 0);
+    await waitForCards(page, nearCard, cheapCard);
+  });
+
+  test("renames and removes loads in all tabs, and refuses a bad name", async () => {
+    await addLoad(page, " Near ");
+    await waitForText(page, "#load-error", /already has a load "Near"/);
+    await addLoad(page, " ");
+    await waitForText(page, "#load-error", /has 0 characters/);
+    const otherPage = await context.newPage();
+    await otherPage.goto(cluster.url);
+    await otherPage.getByRole("button", { name: "Remove Near" }).click();
+    await otherPage.getByRole("button", { name: MARKUP_NAME, exact: true }).click();
+    await otherPage.fill("#load-name", "Steel");
+    await otherPage.click("#rename-load");
+    await otherPage.selectOption("#order_by", "Hours");
+    const card = ["Steel", "Live", "T59", "T58", "T57", "60 trucks, by hours"];
+    await waitForCards(otherPage, card);
+    await page.bringToFront();
+    await waitForCards(page, card);
+    await waitUntilEqual(() => page.inputValue("#order_by"), "hours_left");
+  });
+
+  test("says on each card that the gateway is lost, and resumes", async () => {
+    process.kill(cluster.nodes[0].pid, "SIGKILL");
+    try {
+      await waitForCards(page, nearCard.with(1, "Disconnected"), cheapCard.with(1, "Disconnected"));
+      await cluster.applyUpdates([{ truck_id: "T1", remove: true }]);
+    } finally {
+      await cluster.startNodes();
+    }
+    await waitForCards(page, nearCard.with(-1, "59 trucks, by distance"), [
+      MARKUP_NAME,
+      "Live",
+      "T0",
+      "T2",
+      "T3",
+      "59 trucks, by price",
+    ]);
+  });
+}

@@ -1,0 +1,142 @@
+/** @import {Load} from "../model/loads.js" */
+/** @import {Store} from "../model/store.js" */
+/** @import {QueryForm} from "./query-form.js" */
+import { createEmptyAnswer } from "../model/answer.js";
+import { LoadList, parseLoad } from "../model/loads.js";
+import { isSameQuery } from "../model/query.js";
+import { getElement, getErrorMessage, setText } from "./dom.js";
+import { LoadCard } from "./load-card.js";
+
+/** A card turns stale without any event. */
+const REFRESH_INTERVAL_MS = 250;
+
+/** A new load shows this many trucks instead of all, which can take 100 KB/s. */
+const DEFAULT_LIMIT = 20;
+
+/** The board of named loads. The form edits the selected one. */
+export class LoadBoard {
+  #store;
+  #form;
+  #loads;
+  #nameInput = getElement("load-name", HTMLInputElement);
+  /** @type {Map<string, LoadCard>} */
+  #cardsById = new Map();
+  /** The form's link when it last equalled the selected load's. */
+  #syncedLink = "";
+
+  /**
+   * @param {Store} store
+   * @param {QueryForm} form
+   */
+  constructor(store, form) {
+    this.#store = store;
+    this.#form = form;
+    this.#loads = new LoadList(store);
+    store.observeState(["link", "selectedLoadId", "loads"], () => this.#syncSelectedLoad());
+    store.observeState(["loads", "selectedLoadId", "answersByLoadId"], () => this.#render());
+    setInterval(() => this.#render(), REFRESH_INTERVAL_MS);
+    getElement("load-form", HTMLFormElement).addEventListener("submit", (event) => {
+      event.preventDefault();
+      this.#submitName(event.submitter?.id === "rename-load");
+    });
+  }
+
+  #findSelectedLoad() {
+    const { loads, selectedLoadId } = this.#store.state;
+    return loads.find(({ id }) => id === selectedLoadId);
+  }
+
+  /** @param {boolean} isRename */
+  #submitName(isRename) {
+    const message = getElement("load-error", HTMLElement);
+    const { state } = this.#store;
+    try {
+      if (isRename) {
+        this.#loads.renameLoad(state.selectedLoadId ?? "", this.#nameInput.value);
+      } else if (state.formError) {
+        throw new RangeError("The query is invalid. Correct it first.");
+      } else {
+        const parameters = new URLSearchParams(state.link);
+        parameters.set("limit", String(state.query.limit ?? DEFAULT_LIMIT));
+        this.#selectLoad(this.#loads.addLoad(this.#nameInput.value, String(parameters)));
+      }
+      this.#nameInput.value = "";
+      setText(message, "");
+    } catch (error) {
+      setText(message, getErrorMessage(error));
+    }
+  }
+
+  /**
+   * Also acknowledges the load's best truck.
+   * @param {string} id
+   * @param {string | null} [truckId]
+   */
+  #selectLoad(id, truckId = null) {
+    const store = this.#store;
+    const bestId = this.#cardsById.get(id)?.bestId;
+    if (bestId !== undefined) {
+      this.#loads.updateLoad(id, { seenBestId: bestId });
+    }
+    const load = store.state.loads.find((candidate) => candidate.id === id);
+    if (load && id !== store.state.selectedLoadId) {
+      store.updateState({ selectedLoadId: id, selectedId: null });
+      this.#form.showLink(load.link);
+      this.#form.navigation.pushEntry();
+    }
+    if (truckId !== null) {
+      store.updateState({ selectedId: truckId });
+    }
+  }
+
+  /** Copies a change of the form to the selected load, or another tab's change of that load to the form. */
+  #syncSelectedLoad() {
+    const load = this.#findSelectedLoad();
+    const { link, formError } = this.#store.state;
+    if (load && load.link !== link && link === this.#syncedLink) {
+      this.#form.showLink(load.link);
+      this.#form.navigation.replaceEntry();
+    } else if (load && load.link !== link && !formError) {
+      const keepsBest = isSameQuery(parseLoad(load).query, parseLoad({ ...load, link }).query);
+      this.#loads.updateLoad(load.id, { link, seenBestId: keepsBest ? load.seenBestId : undefined });
+    }
+    this.#syncedLink = formError ? "" : this.#store.state.link;
+  }
+
+  #render() {
+    const { loads, answersByLoadId, selectedLoadId } = this.#store.state;
+    for (const [id, card] of this.#cardsById) {
+      if (!loads.some((load) => load.id === id)) {
+        card.element.remove();
+        this.#cardsById.delete(id);
+      }
+    }
+    for (const load of loads) {
+      const card = this.#cardsById.get(load.id) ?? this.#addCard(load);
+      card.render(load, answersByLoadId.get(load.id) ?? createEmptyAnswer(), load.id === selectedLoadId);
+      if (load.seenBestId === undefined && card.bestId !== undefined) {
+        this.#loads.updateLoad(load.id, { seenBestId: card.bestId });
+      }
+    }
+    const selectedLoad = this.#findSelectedLoad();
+    getElement("rename-load", HTMLElement).hidden = !selectedLoad;
+    getElement("loads", HTMLElement).hidden = loads.length === 0;
+    setText(
+      getElement("board-hint", HTMLElement),
+      selectedLoad
+        ? `The form edits “${selectedLoad.name}”. A new load starts as its copy.`
+        : "Name the form's query to keep it live on this board.",
+    );
+  }
+
+  /** @param {Load} load */
+  #addCard({ id }) {
+    const card = new LoadCard(
+      (truckId) => this.#selectLoad(id, truckId),
+      () => this.#loads.removeLoad(id),
+    );
+    this.#cardsById.set(id, card);
+    getElement("loads", HTMLElement).append(card.element);
+    return card;
+  }
+}
