@@ -31,6 +31,8 @@ test("a refusal after a lost response ends the id, and a timeout is UNKNOWN", as
   context.after(() => [proxiedClient, shortTimeoutClient, proxy].forEach((resource) => resource.close()));
   await proxiedClient.submitUpdate(createTruck("js-lost-hold", "a"));
   const hold = { truck_id: "js-lost-hold/a", hold_id: createHoldId() };
+  // Meanwhile the connection returns to its pool, so the hold uses it.
+  assert.ok(await client.getTruck(hold.truck_id));
   proxy.loseNextResponses();
 
   await assert.rejects(proxiedClient.holdTruck({ ...hold, max_price_per_mile: 1 }), { code: "FAILED_PRECONDITION" });
