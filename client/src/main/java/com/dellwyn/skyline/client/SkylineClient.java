@@ -2,6 +2,8 @@ package com.dellwyn.skyline.client;
 
 import com.dellwyn.skyline.api.BackupPage;
 import com.dellwyn.skyline.api.BackupRequest;
+import com.dellwyn.skyline.api.ChangePage;
+import com.dellwyn.skyline.api.ChangePageRequest;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.DrainNodeRequest;
@@ -29,6 +31,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -167,6 +170,19 @@ public final class SkylineClient implements AutoCloseable {
         return callWithRetries(stub -> stub.releaseHold(request));
     }
 
+    /**
+     * Returns the next changes of the whole fleet, and waits up to {@code wait} for the first. That extends the timeout.
+     *
+     * @param after the {@code through} of the previous page, or the cut of an export. If it is empty, the feed starts now.
+     */
+    public ChangePage readChanges(List<Long> after, Duration wait) {
+        var request = ChangePageRequest.newBuilder()
+                .addAllAfter(after)
+                .setWaitMs(wait.toMillis())
+                .build();
+        return callWithRetries(stub -> stub.readChanges(request), () -> true, Math.max(0, wait.toNanos()));
+    }
+
     /** Returns one page of the changes of {@code partition} whose sequence is greater than {@code after}. */
     public ChangesResponse getChanges(int partition, long after) {
         var request = ChangesRequest.newBuilder()
@@ -244,9 +260,14 @@ public final class SkylineClient implements AutoCloseable {
 
     /** {@code allowsRetry} is asked before each retry. */
     private <T> T callWithRetries(Function<SkylineBlockingStub, T> call, BooleanSupplier allowsRetry) {
-        long deadlineNanos = System.nanoTime() + options.timeout.toNanos();
+        return callWithRetries(call, allowsRetry, 0);
+    }
+
+    /** The gateway may hold each attempt for {@code waitNanos} on purpose. */
+    private <T> T callWithRetries(Function<SkylineBlockingStub, T> call, BooleanSupplier allowsRetry, long waitNanos) {
+        long deadlineNanos = System.nanoTime() + options.timeout.toNanos() + waitNanos;
         // With one gateway there is no other to fail over to.
-        long attemptNanos = (options.urls.size() == 1 ? options.timeout : options.attemptTimeout).toNanos();
+        long attemptNanos = (options.urls.size() == 1 ? options.timeout : options.attemptTimeout).toNanos() + waitNanos;
         for (int attemptCount = 1; ; attemptCount++) {
             Gateway gateway = gateways.selectForRequest();
             long timeoutNanos = Math.min(attemptNanos, deadlineNanos - System.nanoTime());

@@ -2,6 +2,8 @@ package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.BackupPage;
 import com.dellwyn.skyline.api.BackupRequest;
+import com.dellwyn.skyline.api.ChangePage;
+import com.dellwyn.skyline.api.ChangePageRequest;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.DrainNodeRequest;
@@ -135,6 +137,12 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     @Override
     public StreamObserver<WatchCommand> watchPacked(StreamObserver<PackedFrames> responses) {
         return new GrpcWatchStream(queries, responses, new PackedEncoder());
+    }
+
+    @Override
+    public void readChanges(ChangePageRequest request, StreamObserver<ChangePage> responses) {
+        ChangePoll poll = new ChangePoll(ServiceRequestContext.current(), pageReads, queries);
+        sendResult(responses, () -> fleet.readChanges(UnknownFields.requireNone(request), poll));
     }
 
     @Override

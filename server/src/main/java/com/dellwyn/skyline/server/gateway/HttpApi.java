@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.api.ChangePageRequest;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.DrainNodeResponse;
 import com.dellwyn.skyline.api.ExplainRequest;
@@ -92,6 +93,7 @@ final class HttpApi {
         addRoute(server, HttpMethod.POST, "/v1/truck", this::getTruckByBody);
         addRoute(server, HttpMethod.POST, "/v1/skyline", this::querySkyline);
         addRoute(server, HttpMethod.POST, "/v1/explain", this::explainTruck);
+        addRoute(server, HttpMethod.POST, "/v1/changes", this::readChanges);
         addRoute(server, HttpMethod.GET, "/v1/partitions/{partition}/changes", this::getChanges);
         addRoute(server, HttpMethod.GET, "/v1/export", this::exportFleet);
         addRoute(server, HttpMethod.GET, "/v1/status", (_, _) -> createResponse(FleetStatus.getStatus(admin, fleet)));
@@ -162,6 +164,16 @@ final class HttpApi {
             ExplainRequest message =
                     JsonReader.mergeObject(json, ExplainRequest.newBuilder()).build();
             return admission.runExplanation(context, () -> queries.explainTruck(message));
+        });
+    }
+
+    private HttpResponse readChanges(ServiceRequestContext context, HttpRequest request) {
+        return serveJson(request, json -> {
+            ChangePageRequest message =
+                    JsonReader.mergeObject(json, ChangePageRequest.newBuilder()).build();
+            // The poll has its own limits, which may exceed the timeout of other requests.
+            context.clearRequestTimeout();
+            return fleet.readChanges(message, new ChangePoll(context, pageReads, queries));
         });
     }
 

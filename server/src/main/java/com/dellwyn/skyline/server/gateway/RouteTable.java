@@ -39,6 +39,7 @@ final class RouteTable {
         addCall(Scope.QUERY, "ExplainTruck", "/v1/explain");
         addStream(Scope.QUERY, "Watch", "/v1/watch");
         addStream(Scope.QUERY, "WatchPacked", null);
+        addCall(Scope.FEED, "ReadChanges", "/v1/changes");
         addCall(Scope.FEED, "GetChanges", "/v1/partitions/:partition/changes", "after");
         addStream(Scope.FEED, "ExportFleet", "/v1/export", "cut");
         addCall(Scope.MONITOR, "GetStatus", "/v1/status");

@@ -50,6 +50,7 @@ public final class NodeConfig {
                     .setZoneUtilizationLimit(0.85)
                     .setRegionSkewLimit(2)
                     .setPositionTtlSeconds(86_400)
+                    .setFeedRetentionSeconds(600)
                     .setReplacementDelaySeconds(120))
             .build();
 
@@ -231,6 +232,7 @@ public final class NodeConfig {
         requireRange("policy.zone_utilization_limit", policy.getZoneUtilizationLimit(), 0.05, 100);
         requireRange("policy.position_ttl_seconds", policy.getPositionTtlSeconds(), 0, 1_000_000_000);
         requireRange("policy.tombstone_retention_seconds", policy.getTombstoneRetentionSeconds(), 0, 1_000_000_000);
+        requireRange("policy.feed_retention_seconds", policy.getFeedRetentionSeconds(), 1, 2_592_000);
         requireRange("policy.region_skew_limit", policy.getRegionSkewLimit(), 1.5, MAX_PARTITION_COUNT);
         requireRange("policy.replacement_delay_seconds", policy.getReplacementDelaySeconds(), 1, 1_000_000);
         parseAddress("public_address", settings.getPublicAddress());

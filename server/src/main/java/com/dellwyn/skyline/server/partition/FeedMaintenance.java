@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.feed.FeedRepair;
 import com.dellwyn.skyline.server.partition.feed.FeedScrubber;
 import com.dellwyn.skyline.server.partition.routing.Peers;
@@ -55,9 +54,8 @@ final class FeedMaintenance implements AutoCloseable {
             List<Integer> unreachableIds,
             OptionalLong innerGapTimeMs,
             long endTimeMs) {
-        boolean hasRecentGap() {
-            return innerGapTimeMs.isPresent()
-                    && endTimeMs - innerGapTimeMs.getAsLong() < ChangeFeed.RETENTION.toMillis();
+        boolean hasRecentGap(Duration fileLifetime) {
+            return innerGapTimeMs.isPresent() && endTimeMs - innerGapTimeMs.getAsLong() < fileLifetime.toMillis();
         }
     }
 
@@ -111,7 +109,7 @@ final class FeedMaintenance implements AutoCloseable {
                 ? new HistoryStatus(
                         !result.unreachableIds().stream().allMatch(views.get()::isNodeDown),
                         result.unreachableIds(),
-                        result.hasRecentGap())
+                        result.hasRecentGap(hosted.getFeed().getFileLifetime()))
                 : HistoryStatus.COPYING;
     }
 

@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.api.BackupPage;
+import com.dellwyn.skyline.api.ChangePage;
+import com.dellwyn.skyline.api.ChangePageRequest;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.ExportPage;
@@ -41,6 +43,19 @@ public interface Fleet {
         CompletableFuture<ChangesResponse> scheduleRead(int nodeId, Supplier<CompletableFuture<ChangesResponse>> read);
     }
 
+    /** The caller's part in a long poll of the change feed. */
+    interface Poll {
+        /** Decides when {@code read} starts, or refuses it. A page without changes is not sent, and the poll continues. */
+        default CompletableFuture<ChangePage> scheduleRead(Supplier<CompletableFuture<ChangePage>> read) {
+            return read.get();
+        }
+
+        /** Returns whether to stop waiting for a change. */
+        default boolean shouldEnd() {
+            return false;
+        }
+    }
+
     CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request);
 
     /** Returns the INVALID_ARGUMENT errors that {@link #applyUpdates} would report, by index. It sends no message. */
@@ -69,6 +84,9 @@ public interface Fleet {
     default CompletableFuture<ChangesResponse> getChanges(ChangesRequest request) {
         return getChanges(request, (_, read) -> read.get());
     }
+
+    /** Returns the next changes of all partitions, through a causally closed cut. */
+    CompletableFuture<ChangePage> readChanges(ChangePageRequest request, Poll poll);
 
     CompletableFuture<Export<ExportPage>> openExport();
 

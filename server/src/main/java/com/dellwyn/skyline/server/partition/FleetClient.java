@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.api.BackupPage;
+import com.dellwyn.skyline.api.ChangePage;
+import com.dellwyn.skyline.api.ChangePageRequest;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.ExportPage;
@@ -47,6 +49,9 @@ import java.util.function.Supplier;
 public final class FleetClient implements Fleet, AutoCloseable {
     private static final int MAX_PENDING_READ_COUNT = 10_000;
 
+    /** Long polls have a limit of their own, so that they cannot lock out reads. */
+    private static final int MAX_PENDING_POLL_COUNT = 1_000;
+
     private final NodeRuntime runtime;
     private final Peers peers;
     private final Supplier<ClusterView> views;
@@ -57,6 +62,7 @@ public final class FleetClient implements Fleet, AutoCloseable {
     private final FeedReader feedReader;
     private final SequenceConfirmer confirmer;
     private final Semaphore readPermits = new Semaphore(MAX_PENDING_READ_COUNT);
+    private final Semaphore pollPermits = new Semaphore(MAX_PENDING_POLL_COUNT);
 
     public FleetClient(
             PeerChannels channels,
@@ -129,6 +135,20 @@ public final class FleetClient implements Fleet, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<ChangePage> readChanges(ChangePageRequest request, Poll poll) {
+        return startLimited(
+                pollPermits,
+                MAX_PENDING_POLL_COUNT + " pending requests for changes",
+                () -> new FleetFeed(
+                                peers,
+                                leaders,
+                                confirmer,
+                                feedReader,
+                                views.get().getPartitionCount())
+                        .pollChanges(request, poll));
+    }
+
+    @Override
     public CompletableFuture<Export<ExportPage>> openExport() {
         return openPages(pages -> (_, rows) -> pages.buildExportPage(rows));
     }
@@ -186,16 +206,20 @@ public final class FleetClient implements Fleet, AutoCloseable {
     }
 
     private <T> CompletableFuture<T> startRead(Supplier<T> read) {
-        if (!readPermits.tryAcquire()) {
+        return startLimited(readPermits, MAX_PENDING_READ_COUNT + " pending reads", read);
+    }
+
+    private <T> CompletableFuture<T> startLimited(Semaphore permits, String limit, Supplier<T> read) {
+        if (!permits.tryAcquire()) {
             return CompletableFuture.failedFuture(Status.RESOURCE_EXHAUSTED
-                    .withDescription("the gateway has " + MAX_PENDING_READ_COUNT + " pending reads, which is the limit")
+                    .withDescription("the gateway has " + limit + ", which is the limit")
                     .asRuntimeException());
         }
         return Tasks.startBlocking(runtime, () -> {
             try {
                 return read.get();
             } finally {
-                readPermits.release();
+                permits.release();
             }
         });
     }

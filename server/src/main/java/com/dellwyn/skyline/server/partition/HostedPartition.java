@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.partition.clock.PartitionClock;
 import com.dellwyn.skyline.server.partition.clock.PeerClocks;
 import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
+import com.dellwyn.skyline.server.partition.feed.EntryHeader;
 import com.dellwyn.skyline.server.partition.handoff.ClaimReader;
 import com.dellwyn.skyline.server.partition.handoff.LeaderTasks;
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
@@ -296,7 +297,8 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         long previousSequence = state.getSequence();
         long sequence = getRestarts().assignSequence(previousSequence, index, command);
         Effects effects = state.apply(sequence, command);
-        feed.addEntry(new ChangeFeed.Entry(previousSequence, sequence, effects.getUpdatedRows()));
+        feed.addEntry(new ChangeFeed.Entry(
+                previousSequence, sequence, effects.getUpdatedRows(), EntryHeader.describeEntry(command, effects)));
         publishProgress();
         clock.onEntryApplied(command);
         if (isServing()) {

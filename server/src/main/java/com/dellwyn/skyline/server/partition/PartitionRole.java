@@ -106,7 +106,11 @@ public final class PartitionRole implements AutoCloseable {
         HostedPartition hosted = partitions.get(partition);
         if (hosted == null) {
             try {
-                ChangeFeed feed = new ChangeFeed(getFeedFiles(partition), runtime::getMonotonicNs, host.getDisk());
+                ChangeFeed feed = new ChangeFeed(
+                        getFeedFiles(partition),
+                        runtime::getMonotonicNs,
+                        host.getDisk(),
+                        environment.lifetimes().feedRetention());
                 hosted = new HostedPartition(partition, feed, environment);
             } catch (IOException exception) {
                 throw new UncheckedIOException("cannot open the change feed of partition " + partition, exception);

@@ -241,7 +241,11 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
             if (sequence > request.getAfter()) {
                 FeedPage page = request.getProbe()
                         ? FeedPage.newBuilder().setThrough(sequence).build()
-                        : hosted.getFeed().readPage(hosted.getRestarts().toSequence(request.getAfter()), sequence);
+                        : hosted.getFeed()
+                                .readPage(
+                                        hosted.getRestarts().toSequence(request.getAfter()),
+                                        sequence,
+                                        request.getMaxByteCount());
                 return page.toBuilder()
                         .setThrough(hosted.getRestarts().toCursor(page.getThrough()))
                         .build();

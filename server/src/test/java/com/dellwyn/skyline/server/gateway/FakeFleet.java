@@ -2,6 +2,8 @@ package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.BackupPage;
 import com.dellwyn.skyline.api.Change;
+import com.dellwyn.skyline.api.ChangePage;
+import com.dellwyn.skyline.api.ChangePageRequest;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.ExportPage;
@@ -146,6 +148,12 @@ class FakeFleet implements Fleet {
                         .setTruckId("p" + request.getPartition()))
                 .setThrough(request.getAfter() + 1)
                 .build());
+    }
+
+    @Override
+    public CompletableFuture<ChangePage> readChanges(ChangePageRequest request, Poll poll) {
+        return poll.scheduleRead(() -> CompletableFuture.completedFuture(
+                ChangePage.newBuilder().addAllThrough(request.getAfterList()).build()));
     }
 
     @Override

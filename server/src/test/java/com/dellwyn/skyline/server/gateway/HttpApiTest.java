@@ -124,7 +124,7 @@ class HttpApiTest {
     void printsDefaultsNullsAndMaps() throws Exception {
         assertThat(fixture.sendRequest("/v1/partitions/1/changes?after=4", null).body())
                 .isEqualTo("""
-                        {"changes":[{"sequence":5,"truck_id":"p1","version":0,"truck":null}],"through":5}""");
+                        {"changes":[{"sequence":5,"truck_id":"p1","version":0,"truck":null,"partition":0,"committed_at_ms":null}],"through":5}""");
         assertThat(fetchJson("/v1/status", null).at("/nodes/0/metrics").toString())
                 .isEqualTo("{\"load\":0.5}");
         assertThat(fixture.sendRequest("/v1/nodes/3/drain", "").body()).isEqualTo("{}");

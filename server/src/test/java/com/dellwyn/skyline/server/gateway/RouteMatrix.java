@@ -39,6 +39,7 @@ final class RouteMatrix {
             new Call(Scope.QUERY, "ExplainTruck", "POST /v1/explain"),
             new Call(Scope.QUERY, "Watch", "GET /v1/watch"),
             new Call(Scope.QUERY, "WatchPacked", null),
+            new Call(Scope.FEED, "ReadChanges", "POST /v1/changes"),
             new Call(Scope.FEED, "GetChanges", "GET /v1/partitions/0/changes"),
             new Call(Scope.FEED, "ExportFleet", "GET /v1/export"),
             new Call(Scope.MONITOR, "GetStatus", "GET /v1/status"),

@@ -90,7 +90,7 @@ final class GoldenClusterTest {
                 if (change.hasTruck()) {
                     setDefaultAvailability(change.getTruckBuilder());
                 }
-                expected.add(change.build());
+                expected.add(change.setPartition(partition).build());
             }
             List<Change> changes = new ArrayList<>();
             long after = 0;

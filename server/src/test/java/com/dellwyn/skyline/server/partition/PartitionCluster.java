@@ -124,7 +124,7 @@ final class PartitionCluster implements AutoCloseable {
                             raft.getChannels(nodeId),
                             () -> view,
                             observer,
-                            new RowLifetimes(Duration.ofDays(1), Duration.ZERO),
+                            new RowLifetimes(Duration.ofDays(1), Duration.ZERO, Duration.ofMinutes(10)),
                             new SimpleMeterRegistry(),
                             SystemRuntime.INSTANCE));
             return roles.get(nodeId).getServices();

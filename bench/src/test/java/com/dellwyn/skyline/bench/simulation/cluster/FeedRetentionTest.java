@@ -179,13 +179,17 @@ final class FeedRetentionTest {
         assertThat(simulation.runUntil(follower::hasInstalledSnapshot, TIMEOUT)).isTrue();
 
         try {
-            var feed = new ChangeFeed(getFeedFiles(run, cluster.machines.get(followerId - 1)), () -> 0, Disk.SYSTEM);
+            var feed = new ChangeFeed(
+                    getFeedFiles(run, cluster.machines.get(followerId - 1)),
+                    () -> 0,
+                    Disk.SYSTEM,
+                    Duration.ofMinutes(10));
             List<Change> changes = new ArrayList<>();
             FeedPage page = feed.readPage(0, Long.MAX_VALUE);
             for (;
                     page.getCoverage() == FeedPage.Coverage.COVERED;
                     page = feed.readPage(page.getThrough(), Long.MAX_VALUE)) {
-                changes.addAll(FeedBlocks.decodePage(page).getChangesList());
+                changes.addAll(FeedBlocks.decodePage(page, 0).getChangesList());
             }
             assertThat(changes)
                     .filteredOn(change -> change.getTruckId().equals("truck-0"))

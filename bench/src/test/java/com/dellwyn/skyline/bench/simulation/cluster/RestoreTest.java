@@ -1,15 +1,16 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
-import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.createPosition;
-import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.createTruck;
-import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.createUpdate;
-import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.listRequests;
-import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.listStates;
-import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.recordBackup;
-import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.runScenario;
+import static com.dellwyn.skyline.bench.simulation.cluster.ScriptedCluster.createPosition;
+import static com.dellwyn.skyline.bench.simulation.cluster.ScriptedCluster.createTruck;
+import static com.dellwyn.skyline.bench.simulation.cluster.ScriptedCluster.createUpdate;
+import static com.dellwyn.skyline.bench.simulation.cluster.ScriptedCluster.listRequests;
+import static com.dellwyn.skyline.bench.simulation.cluster.ScriptedCluster.listStates;
+import static com.dellwyn.skyline.bench.simulation.cluster.ScriptedCluster.recordBackup;
+import static com.dellwyn.skyline.bench.simulation.cluster.ScriptedCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.BackupPage;
+import com.dellwyn.skyline.api.ChangePageRequest;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.RestoreRequest;
@@ -52,7 +53,7 @@ final class RestoreTest {
     @Test
     void restoreIsRepeatedThroughCrashesUntilEveryRowIsBack() {
         assertThat(SeedRunner.findViolations(20, simulation -> {
-                    RestoredCluster target = new RestoredCluster(simulation);
+                    ScriptedCluster target = new ScriptedCluster(simulation);
                     List<RestoreRequest> requests = listRequests(backup, false);
                     for (int crashCount = 0; crashCount < 4; crashCount++) {
                         int lastIndex = simulation.drawElement(
@@ -90,6 +91,7 @@ final class RestoreTest {
                             fleet.confirmSequences(),
                             fleet.openExport(),
                             fleet.openBackup(),
+                            fleet.readChanges(ChangePageRequest.getDefaultInstance(), new Fleet.Poll() {}),
                             fleet.getChanges(ChangesRequest.getDefaultInstance())))
                     .extracting(target::awaitStatus)
                     .allMatch(status -> status.getCode() == Status.Code.UNAVAILABLE
@@ -113,7 +115,7 @@ final class RestoreTest {
     void writerThatRacesTheLockEitherIsRefusedOrPreventsTheRestore() {
         Set<Status.Code> restoreCodes = EnumSet.noneOf(Status.Code.class);
         assertThat(SeedRunner.findViolations(30, simulation -> {
-                    RestoredCluster target = new RestoredCluster(simulation);
+                    ScriptedCluster target = new ScriptedCluster(simulation);
                     List<RestoreRequest> requests = listRequests(backup, false);
                     var begin = target.cluster.getNode(2).getFleet().restoreFleet(requests.getFirst());
                     simulation.runFor(simulation.drawDuration(0.01, 10));
@@ -136,7 +138,7 @@ final class RestoreTest {
     @Test
     void delayedRequestOfAFinishedRestoreChangesNothing() {
         SeedRunner.runSeed(2, simulation -> {
-            RestoredCluster target = new RestoredCluster(simulation, policy -> policy.setTombstoneRetentionSeconds(1));
+            ScriptedCluster target = new ScriptedCluster(simulation, policy -> policy.setTombstoneRetentionSeconds(1));
             BackupPage truck =
                     backup.toBuilder().clearRows().addRows(backup.getRows(0)).build();
             truck = truck.toBuilder()
@@ -158,7 +160,7 @@ final class RestoreTest {
     @Test
     void retentionFreesNoRowBeforeTheCountIsCompared() {
         SeedRunner.runSeed(2, simulation -> {
-            RestoredCluster target = new RestoredCluster(simulation, policy -> policy.setTombstoneRetentionSeconds(1));
+            ScriptedCluster target = new ScriptedCluster(simulation, policy -> policy.setTombstoneRetentionSeconds(1));
             List<RestoreRequest> requests = listRequests(backup, false);
             assertThat(target.sendRequests(requests.subList(0, requests.size() - 1)))
                     .isEqualTo(Status.OK);
@@ -179,7 +181,7 @@ final class RestoreTest {
     }
 
     /** Sends the requests before {@code lastIndex}, and cuts the power of a node, which may be the gateway, during that one. */
-    private static void crashDuringRequest(RestoredCluster target, List<RestoreRequest> requests, int lastIndex) {
+    private static void crashDuringRequest(ScriptedCluster target, List<RestoreRequest> requests, int lastIndex) {
         Simulation simulation = target.simulation;
         if (!target.sendRequests(requests.subList(0, lastIndex)).isOk()) {
             return;
@@ -194,7 +196,7 @@ final class RestoreTest {
         target.gatewayId = simulation.drawElement(List.of(1, 2, 3));
     }
 
-    private static void assertServesNothingOrAll(RestoredCluster target) {
+    private static void assertServesNothingOrAll(ScriptedCluster target) {
         var pages = target.getFleet().openBackup();
         if (target.awaitStatus(pages).isOk()) {
             pages.join().close();

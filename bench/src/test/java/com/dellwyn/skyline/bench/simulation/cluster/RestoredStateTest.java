@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
-import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.createPosition;
-import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.createTruck;
-import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.createUpdate;
-import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.listStates;
-import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.recordBackup;
-import static com.dellwyn.skyline.bench.simulation.cluster.RestoredCluster.runScenario;
+import static com.dellwyn.skyline.bench.simulation.cluster.ScriptedCluster.createPosition;
+import static com.dellwyn.skyline.bench.simulation.cluster.ScriptedCluster.createTruck;
+import static com.dellwyn.skyline.bench.simulation.cluster.ScriptedCluster.createUpdate;
+import static com.dellwyn.skyline.bench.simulation.cluster.ScriptedCluster.listStates;
+import static com.dellwyn.skyline.bench.simulation.cluster.ScriptedCluster.recordBackup;
+import static com.dellwyn.skyline.bench.simulation.cluster.ScriptedCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.BackupPage;
@@ -36,7 +36,7 @@ final class RestoredStateTest {
             source.simulation.runFor(Duration.ofMinutes(1));
         });
         SeedRunner.runSeed(2, simulation -> {
-            var target = new RestoredCluster(simulation, policy -> policy.setPositionTtlSeconds(TTL_SECONDS));
+            var target = new ScriptedCluster(simulation, policy -> policy.setPositionTtlSeconds(TTL_SECONDS));
             target.shiftClocks(Duration.ofMillis(backup.getSummary().getTakenAtMs() + 150_000 - target.getTimeMs()));
             target.restoreBackup(backup);
 
@@ -244,13 +244,13 @@ final class RestoredStateTest {
     }
 
     /** Creates truck T while all clocks are ahead by {@code lead}, and then corrects them. */
-    private static void assignWrongTime(RestoredCluster cluster, Duration lead) {
+    private static void assignWrongTime(ScriptedCluster cluster, Duration lead) {
         cluster.shiftClocks(lead);
         cluster.requireApplied(createTruck("T"));
         cluster.shiftClocks(lead.negated());
     }
 
-    private static boolean isExpired(RestoredCluster cluster, String truckId) {
+    private static boolean isExpired(ScriptedCluster cluster, String truckId) {
         return cluster.getTruck(truckId).getTruck().getExpired();
     }
 

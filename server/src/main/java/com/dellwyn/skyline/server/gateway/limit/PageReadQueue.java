@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public final class PageReadQueue {
 
     /** An export reads from all partitions, so exports share one source, which is no node's id. */
     private static final int EXPORT_SOURCE_ID = -1;
+
+    /** So do the pages that merge all feeds. */
+    private static final int MERGED_SOURCE_ID = -2;
 
     private static final class Page {
         final CompletableFuture<Boolean> start = new CompletableFuture<>();
@@ -77,13 +81,30 @@ public final class PageReadQueue {
      */
     public <T> CompletableFuture<T> readFeedPage(
             ServiceRequestContext context, int nodeId, Supplier<CompletableFuture<T>> read) {
-        return readPage(
+        return readRequestedPage(context, nodeId, read, _ -> true);
+    }
+
+    /** Like {@link #readFeedPage}, for the changes of all partitions. A page that {@code isSent} refuses stops counting at once. */
+    public <T> CompletableFuture<T> readMergedPage(
+            ServiceRequestContext context, Supplier<CompletableFuture<T>> read, Predicate<T> isSent) {
+        return readRequestedPage(context, MERGED_SOURCE_ID, read, isSent);
+    }
+
+    private <T> CompletableFuture<T> readRequestedPage(
+            ServiceRequestContext context, int sourceId, Supplier<CompletableFuture<T>> read, Predicate<T> isSent) {
+        CompletableFuture<Boolean> encodingEnd = new CompletableFuture<>();
+        CompletableFuture<T> result = readPage(
                 ClientKey.fromRequest(context),
-                nodeId,
+                sourceId,
                 () -> context.log().isComplete()
                         ? CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException())
                         : read.get(),
-                context.log().whenAvailable(RequestLogProperty.RESPONSE_HEADERS));
+                encodingEnd);
+        var _ = result.thenCompose(page -> isSent.test(page)
+                        ? context.log().whenAvailable(RequestLogProperty.RESPONSE_HEADERS)
+                        : CompletableFuture.completedFuture(null))
+                .whenComplete((_, _) -> encodingEnd.complete(true));
+        return result;
     }
 
     <T> CompletableFuture<T> readPage(

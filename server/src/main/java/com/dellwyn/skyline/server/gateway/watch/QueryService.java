@@ -158,6 +158,10 @@ public final class QueryService implements AutoCloseable {
         services.readiness().restartRecovery();
     }
 
+    public boolean isClosing() {
+        return isClosing;
+    }
+
     public long getMonotonicNs() {
         return services.getMonotonicNs();
     }

@@ -35,21 +35,23 @@ import org.slf4j.LoggerFactory;
  */
 public final class ChangeFeed {
     /** The applied updates of the log entry at {@code sequence}, whose predecessor is {@code previousSequence}. */
-    public record Entry(long previousSequence, long sequence, List<byte[]> rows) {}
-
-    /** The promised 10 minutes, with a margin for readers that are paging. */
-    public static final Duration RETENTION = Duration.ofMinutes(11);
+    public record Entry(long previousSequence, long sequence, List<byte[]> rows, EntryHeader header) {}
 
     static final int MAX_QUEUED_BYTES = 8 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(ChangeFeed.class);
-    private static final long SEGMENT_NANOS = Duration.ofMinutes(1).toNanos();
+
+    /** A file takes the writes of this part of the retention, and is kept that much longer for readers that are paging. */
+    private static final int RETENTION_DIVISOR = 10;
+
     private static final int SEGMENT_BYTES = 16 << 20;
 
     private final FeedFiles files;
     private final Path directory;
     private final LongSupplier nanoClock;
     private final Disk disk;
+    private final Duration segmentDuration;
+    private final Duration fileLifetime;
     private final Queue<Entry> queue = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedByteCount = new AtomicLong();
     private final AtomicInteger gapCount = new AtomicInteger();
@@ -70,7 +72,9 @@ public final class ChangeFeed {
     private boolean hasCheckedLog;
     private boolean isClosed;
 
-    public ChangeFeed(FeedFiles files, LongSupplier nanoClock, Disk disk) throws IOException {
+    public ChangeFeed(FeedFiles files, LongSupplier nanoClock, Disk disk, Duration retention) throws IOException {
+        segmentDuration = retention.dividedBy(RETENTION_DIVISOR);
+        fileLifetime = retention.plus(segmentDuration);
         this.files = files;
         this.directory = files.directory();
         this.nanoClock = nanoClock;
@@ -86,8 +90,7 @@ public final class ChangeFeed {
      */
     public void addEntry(Entry entry) {
         queue.add(entry);
-        if (queuedByteCount.addAndGet(FeedBlocks.computeLength(entry.rows())) > MAX_QUEUED_BYTES
-                && writeFailure == null) {
+        if (queuedByteCount.addAndGet(FeedBlocks.computeLength(entry)) > MAX_QUEUED_BYTES && writeFailure == null) {
             flushEntries();
         }
     }
@@ -98,6 +101,11 @@ public final class ChangeFeed {
         return failure != null && queuedByteCount.get() > MAX_QUEUED_BYTES
                 ? "the change feed cannot be written: " + failure
                 : null;
+    }
+
+    /** Returns for how long a file is kept after its last write. */
+    public Duration getFileLifetime() {
+        return fileLifetime;
     }
 
     /** Records that entries were skipped. Free of I/O. */
@@ -123,10 +131,10 @@ public final class ChangeFeed {
             }
             // Entries that arrive meanwhile wait for the next call, so that this one ends.
             for (int remainingCount = queue.size(); remainingCount > 0; ) {
-                int storedCount = storeConsecutive(listQueued(queue.element().previousSequence(), Long.MAX_VALUE));
+                int storedCount = storeConsecutive(
+                        listQueued(queue.element().previousSequence(), Long.MAX_VALUE, FeedSegment.PAGE_BYTES));
                 for (int index = 0; index < storedCount; index++) {
-                    queuedByteCount.addAndGet(
-                            -FeedBlocks.computeLength(queue.remove().rows()));
+                    queuedByteCount.addAndGet(-FeedBlocks.computeLength(queue.remove()));
                 }
                 remainingCount -= storedCount;
             }
@@ -208,15 +216,22 @@ public final class ChangeFeed {
      * Returns the next page after {@code after}, which must be below the replica's {@code appliedSequence}. Throws
      * UNAVAILABLE if a file that may be intact cannot be read.
      */
-    public synchronized FeedPage readPage(long after, long appliedSequence) {
+    public FeedPage readPage(long after, long appliedSequence) {
+        return readPage(after, appliedSequence, 0);
+    }
+
+    /** The page has at least one block, and otherwise about {@code requestedByteCount}. 0 requests the maximum. */
+    public synchronized FeedPage readPage(long after, long appliedSequence, int requestedByteCount) {
+        int maxByteCount =
+                requestedByteCount > 0 ? Math.min(requestedByteCount, FeedSegment.PAGE_BYTES) : FeedSegment.PAGE_BYTES;
         flushEntries();
-        List<Entry> queued = listQueued(after, appliedSequence);
+        List<Entry> queued = listQueued(after, appliedSequence, maxByteCount);
         if (!queued.isEmpty()) {
             return FeedBlocks.createPage(
                     FeedBlocks.encodeEntries(queued), queued.getLast().sequence());
         }
         try {
-            FeedPage stored = readStoredPage(after, appliedSequence);
+            FeedPage stored = readStoredPage(after, appliedSequence, maxByteCount);
             if (stored != null) {
                 return stored;
             }
@@ -244,7 +259,7 @@ public final class ChangeFeed {
     synchronized FeedPage verifyPage(long after) {
         FeedPage page;
         try {
-            page = isClosed ? null : readStoredPage(after, Long.MAX_VALUE);
+            page = isClosed ? null : readStoredPage(after, Long.MAX_VALUE, FeedSegment.PAGE_BYTES);
         } catch (IOException _) {
             // readStoredPage has logged the failure, and recorded the gap.
             page = null;
@@ -359,34 +374,32 @@ public final class ChangeFeed {
     }
 
     /** Returns a page of the consecutive queued entries in (after, limit], or none if the first is not queued. */
-    private List<Entry> listQueued(long after, long limit) {
+    private List<Entry> listQueued(long after, long limit, int maxByteCount) {
         List<Entry> entries = new ArrayList<>();
         long position = after;
         int byteCount = 0;
         for (Entry entry : queue) {
-            if (entry.previousSequence() > position
-                    || entry.sequence() > limit
-                    || byteCount >= FeedSegment.PAGE_BYTES) {
+            if (entry.previousSequence() > position || entry.sequence() > limit || byteCount >= maxByteCount) {
                 break;
             }
             if (entry.sequence() > position) {
                 entries.add(entry);
                 position = entry.sequence();
-                byteCount += FeedBlocks.computeLength(entry.rows());
+                byteCount += FeedBlocks.computeLength(entry);
             }
         }
         return entries;
     }
 
     /** Returns null at a gap. A failure that shrinks the coverage of a file counts as a gap, which starts a repair. */
-    private @Nullable FeedPage readStoredPage(long after, long limit) throws IOException {
+    private @Nullable FeedPage readStoredPage(long after, long limit, int maxByteCount) throws IOException {
         FeedSegment segment = findSegment(after);
         if (segment == null) {
             return null;
         }
         long coveredSequence = segment.getLastKnownSequence();
         try {
-            return segment.readPage(after, Math.min(limit, getNextStartSequence(after)));
+            return segment.readPage(after, Math.min(limit, getNextStartSequence(after)), maxByteCount);
         } catch (IOException exception) {
             LOG.warn("Cannot read the changes after sequence {} in {}", after, directory, exception);
             segment.clearIndex();
@@ -405,7 +418,7 @@ public final class ChangeFeed {
         long previousSequence = entries.getFirst().previousSequence();
         FeedPage stored;
         try {
-            stored = readStoredPage(previousSequence, Long.MAX_VALUE);
+            stored = readStoredPage(previousSequence, Long.MAX_VALUE, FeedSegment.PAGE_BYTES);
         } catch (IOException _) {
             // A new segment hides the unreadable one.
             stored = null;
@@ -437,7 +450,7 @@ public final class ChangeFeed {
         long previousSequence = entries.getFirst().previousSequence();
         if (activeSegment == null
                 || !canAppend(activeSegment, previousSequence)
-                || nowNanos - activeSinceNanos >= SEGMENT_NANOS) {
+                || nowNanos - activeSinceNanos >= segmentDuration.toNanos()) {
             activeSegment =
                     FeedSegment.createSegment(files.getPath(previousSequence), disk, previousSequence, nowNanos);
             activeSinceNanos = nowNanos;
@@ -465,7 +478,7 @@ public final class ChangeFeed {
     private void deleteExpiredSegments() {
         while (segments.size() > 1) {
             FeedSegment oldest = segments.firstEntry().getValue();
-            if (nanoClock.getAsLong() - oldest.getLastWriteNanos() < RETENTION.toNanos()) {
+            if (nanoClock.getAsLong() - oldest.getLastWriteNanos() < fileLifetime.toNanos()) {
                 return;
             }
             try {

@@ -12,11 +12,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The changes of one log entry, as stored and as sent to gateways. Little-endian: the block's length (4 bytes), the
- * CRC-32C of all that follows it (4), the sequence (8), then per change the version (8), the length of the record (the low 12
+ * CRC-32C of all that follows it (4), the sequence (8), the {@link EntryHeader}, then per change the version (8), the length of the record (the low 12
  * bits of 2 bytes, below the flags of {@link Rows}) and the {@link TruckRecord}. A block of format 1 is also one of this
  * format: it has no flags, and its record has no fixes for a removal.
  */
@@ -27,11 +28,25 @@ public final class FeedBlocks {
     private static final int CHANGE_HEADER_BYTES = 10;
     private static final int LENGTH_BITS = 12;
 
+    /** One verified block. {@code changes} has its encoded changes. */
+    public record Block(long sequence, EntryHeader header, int byteCount, ByteBuffer changes) {
+        List<Change> decodeChanges(int partition) {
+            List<Change> decoded = new ArrayList<>();
+            ByteBuffer buffer = changes.slice().order(ByteOrder.LITTLE_ENDIAN);
+            while (buffer.hasRemaining()) {
+                Change.Builder change =
+                        decodeChange(buffer).setSequence(sequence).setPartition(partition);
+                decoded.add((header.isPresent() ? change.setCommittedAtMs(header.timeMs()) : change).build());
+            }
+            return decoded;
+        }
+    }
+
     private FeedBlocks() {}
 
-    static int computeLength(List<byte[]> rows) {
-        int length = HEADER_BYTES;
-        for (byte[] row : rows) {
+    static int computeLength(ChangeFeed.Entry entry) {
+        int length = HEADER_BYTES + entry.header().computeLength();
+        for (byte[] row : entry.rows()) {
             length += CHANGE_HEADER_BYTES + TruckRecord.getByteCount(row);
         }
         return length;
@@ -39,10 +54,9 @@ public final class FeedBlocks {
 
     /** Returns the blocks of {@code entries}, at position 0. */
     static ByteBuffer encodeEntries(List<ChangeFeed.Entry> entries) {
-        int length =
-                entries.stream().mapToInt(entry -> computeLength(entry.rows())).sum();
+        int length = entries.stream().mapToInt(FeedBlocks::computeLength).sum();
         ByteBuffer buffer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-        entries.forEach(entry -> writeBlock(buffer, entry.sequence(), entry.rows()));
+        entries.forEach(entry -> writeBlock(buffer, entry));
         return buffer.flip();
     }
 
@@ -66,10 +80,11 @@ public final class FeedBlocks {
         return entries.size();
     }
 
-    private static void writeBlock(ByteBuffer buffer, long sequence, List<byte[]> rows) {
+    private static void writeBlock(ByteBuffer buffer, ChangeFeed.Entry entry) {
         int start = buffer.position();
-        buffer.putInt(0).putInt(0).putLong(sequence);
-        for (byte[] row : rows) {
+        buffer.putInt(0).putInt(0).putLong(entry.sequence());
+        entry.header().writeTo(buffer);
+        for (byte[] row : entry.rows()) {
             int byteCount = TruckRecord.getByteCount(row);
             buffer.putLong(Rows.getVersion(row))
                     .putShort((short) (Rows.getFlags(row) << LENGTH_BITS | byteCount))
@@ -97,18 +112,22 @@ public final class FeedBlocks {
         return page.getBlocks().asReadOnlyByteBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    /** Decodes a page whose blocks its replica has verified. */
-    public static ChangesResponse decodePage(FeedPage page) {
-        ChangesResponse.Builder response = ChangesResponse.newBuilder().setThrough(page.getThrough());
+    /** Returns the blocks of a page that its replica has verified. */
+    public static List<Block> splitPage(FeedPage page) {
+        List<Block> blocks = new ArrayList<>();
         ByteBuffer buffer = wrapBlocks(page);
-        while (buffer.hasRemaining()) {
-            int start = buffer.position();
-            int end = start + buffer.getInt(start);
-            buffer.position(start + HEADER_BYTES);
-            while (buffer.position() < end) {
-                response.addChanges(decodeChange(buffer).setSequence(getSequence(buffer, start)));
-            }
+        for (int offset = 0; offset < buffer.limit(); offset += buffer.getInt(offset)) {
+            int length = buffer.getInt(offset);
+            ByteBuffer content =
+                    buffer.slice(offset + HEADER_BYTES, length - HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+            blocks.add(new Block(getSequence(buffer, offset), EntryHeader.readFrom(content), length, content));
         }
+        return blocks;
+    }
+
+    public static ChangesResponse decodePage(FeedPage page, int partition) {
+        ChangesResponse.Builder response = ChangesResponse.newBuilder().setThrough(page.getThrough());
+        splitPage(page).forEach(block -> response.addAllChanges(block.decodeChanges(partition)));
         return response.build();
     }
 

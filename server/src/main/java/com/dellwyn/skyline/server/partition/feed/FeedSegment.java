@@ -32,12 +32,17 @@ final class FeedSegment {
 
     static final int PAGE_BYTES = 512 << 10;
 
+    /** The index has one entry per run of blocks of about this size, so that a long retention takes little memory. */
+    private static final int RUN_BYTES = 16 << 10;
+
     private final Path file;
     private final Disk disk;
     private final long startSequence;
+
+    /** The sequence of the last block of each run. */
     private final LongArrayList sequences = new LongArrayList();
 
-    /** The offset of each block, then the end of the last one. */
+    /** The offset of each run, then the end of the last one. */
     private final IntArrayList offsets = IntArrayList.of(0);
 
     private final AtomicLong syncedWriteCount = new AtomicLong();
@@ -87,6 +92,7 @@ final class FeedSegment {
         return Sequences.areOfDifferentLogs(sequence, knownSequence);
     }
 
+    /** The blocks of a lost history are the last of their file, so they end a run. */
     boolean hasIndexedBlockBetween(long after, long before) {
         return sequences.longStream().anyMatch(sequence -> after < sequence && sequence < before);
     }
@@ -106,29 +112,47 @@ final class FeedSegment {
         lastWriteNanos = nowNanos;
     }
 
-    /** Returns a page of the blocks in (after, limit], or null if this segment does not have the first of them. */
+    /**
+     * Returns a page of the blocks in (after, limit], or null if this segment does not have the first of them. Only a single
+     * block can exceed {@code maxByteCount}.
+     */
     @Nullable
-    FeedPage readPage(long after, long limit) throws IOException {
+    FeedPage readPage(long after, long limit, int maxByteCount) throws IOException {
         buildIndex();
         int position = Arrays.binarySearch(sequences.elements(), 0, sequences.size(), after + 1);
-        int first = position >= 0 ? position : -position - 1;
-        int end = first;
-        while (end < sequences.size()
-                && sequences.getLong(end) <= limit
-                && (end == first || offsets.getInt(end + 1) - offsets.getInt(first) <= PAGE_BYTES)) {
-            end++;
-        }
-        if (end == first) {
+        int firstRun = position >= 0 ? position : -position - 1;
+        if (firstRun == sequences.size()) {
             return null;
         }
-        ByteBuffer buffer = readBytes(offsets.getInt(first), offsets.getInt(end) - offsets.getInt(first));
-        for (int index = first; index < end; index++) {
-            if (FeedBlocks.verifyBlock(buffer, offsets.getInt(index) - offsets.getInt(first)) == 0) {
+        int endRun = firstRun + 1;
+        while (endRun < sequences.size()
+                && sequences.getLong(endRun - 1) < limit
+                && offsets.getInt(endRun) - offsets.getInt(firstRun + 1) < maxByteCount) {
+            endRun++;
+        }
+        int fileOffset = offsets.getInt(firstRun);
+        ByteBuffer buffer = readBytes(fileOffset, offsets.getInt(endRun) - fileOffset);
+        int start = 0;
+        int end = 0;
+        long through = after;
+        while (end < buffer.limit()) {
+            int length = FeedBlocks.verifyBlock(buffer, end);
+            if (length == 0) {
                 throw new CorruptFileException(
-                        "block at offset %d of %s is corrupt".formatted(offsets.getInt(index), file), null);
+                        "block at offset %d of %s is corrupt".formatted(fileOffset + end, file), null);
+            }
+            long sequence = FeedBlocks.getSequence(buffer, end);
+            if (sequence > limit || (end > start && end + length - start > maxByteCount)) {
+                break;
+            }
+            end += length;
+            start = sequence <= after ? end : start;
+            through = sequence;
+            if (sequence == limit) {
+                break;
             }
         }
-        return FeedBlocks.createPage(buffer, sequences.getLong(end - 1));
+        return end == start ? null : FeedBlocks.createPage(buffer.slice(start, end - start), through);
     }
 
     /** Writes the file's present bytes again, and indexes those. They may lack blocks that the index had. */
@@ -182,8 +206,13 @@ final class FeedSegment {
 
     private void indexBlocks(ByteBuffer buffer) {
         for (int offset = 0, length; (length = FeedBlocks.verifyBlock(buffer, offset)) > 0; offset += length) {
+            int end = getByteCount() + length;
+            if (!sequences.isEmpty() && end - offsets.getInt(sequences.size() - 1) <= RUN_BYTES) {
+                sequences.removeLong(sequences.size() - 1);
+                offsets.removeInt(offsets.size() - 1);
+            }
             sequences.add(FeedBlocks.getSequence(buffer, offset));
-            offsets.add(getByteCount() + length);
+            offsets.add(end);
         }
     }
 

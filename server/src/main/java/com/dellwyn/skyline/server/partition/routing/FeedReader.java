@@ -55,8 +55,27 @@ public final class FeedReader {
 
     /** Tries {@code firstNodeId} before the presumed leader, which may be silent. */
     public ChangesResponse readChanges(ChangesRequest request, int firstNodeId) {
-        return FeedBlocks.decodePage(readWithRetries(createFeedRequest(request).build(), List.of(firstNodeId))
-                .response());
+        return FeedBlocks.decodePage(
+                readWithRetries(createFeedRequest(request).build(), List.of(firstNodeId))
+                        .response(),
+                request.getPartition());
+    }
+
+    /** Returns the blocks that follow {@code after}, of about {@code maxByteCount}. Each has an entry header. */
+    public List<FeedBlocks.Block> readBlocks(int partition, long after, int maxByteCount) {
+        FeedRequest request = FeedRequest.newBuilder()
+                .setPartition(partition)
+                .setAfter(after)
+                .setMaxByteCount(maxByteCount)
+                .build();
+        List<FeedBlocks.Block> blocks =
+                FeedBlocks.splitPage(readWithRetries(request, List.of()).response());
+        if (!blocks.stream().allMatch(block -> block.header().isPresent())) {
+            throw createOutOfRange(
+                    request,
+                    "has later entries from before version 0.7.0, which only its own feed serves. Start again from an export");
+        }
+        return blocks;
     }
 
     private FeedRequest.Builder createFeedRequest(ChangesRequest request) {

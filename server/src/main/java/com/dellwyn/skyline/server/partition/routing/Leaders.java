@@ -164,7 +164,7 @@ public final class Leaders {
         }
     }
 
-    static Status describeOutage(int partition) {
+    public static Status describeOutage(int partition) {
         return Status.UNAVAILABLE.withDescription(
                 "partition " + partition + " has no reachable leader with a majority of its replicas");
     }

@@ -265,11 +265,11 @@ class ChangeFeedTest {
             feed = openFeed("fuzz");
             byte[] row = Arrays.copyOf(TruckRecord.allocate(new byte[] {'T'}, new byte[0], 0, 0, 1), 93);
             for (long sequence = 1; sequence <= 10; sequence++) {
-                feed.addEntry(
-                        new ChangeFeed.Entry(sequence - 1, sequence, Collections.nCopies(random.nextInt(3), row)));
+                feed.addEntry(new ChangeFeed.Entry(
+                        sequence - 1, sequence, Collections.nCopies(random.nextInt(3), row), EntryHeader.ABSENT));
             }
-            List<Change> expected =
-                    new ArrayList<>(FeedBlocks.decodePage(feed.readPage(0, 10)).getChangesList());
+            List<Change> expected = new ArrayList<>(
+                    FeedBlocks.decodePage(feed.readPage(0, 10), 0).getChangesList());
             Path file = createFiles("fuzz").getPath(0);
             Files.write(file, Fuzz.corruptBytes(Files.readAllBytes(file), random));
             if (random.nextBoolean()) {
@@ -282,7 +282,7 @@ class ChangeFeedTest {
             if (page.getCoverage() == FeedPage.Coverage.COVERED) {
                 assertThat(page.getThrough()).isBetween(after + 1, 10L);
                 expected.removeIf(change -> change.getSequence() <= after || change.getSequence() > page.getThrough());
-                assertThat(FeedBlocks.decodePage(page).getChangesList()).isEqualTo(expected);
+                assertThat(FeedBlocks.decodePage(page, 0).getChangesList()).isEqualTo(expected);
             } else {
                 assertThat(page.getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
             }
@@ -304,7 +304,7 @@ class ChangeFeedTest {
 
             long offset = after - base;
             if ((offset >= 0 && offset < 20) || (offset >= 40 && offset < 60)) {
-                assertThat(FeedBlocks.decodePage(page).getChangesList())
+                assertThat(FeedBlocks.decodePage(page, 0).getChangesList())
                         .extracting(Change::getSequence)
                         .isEqualTo(listSequences(after / 2 * 2, base + (offset < 20 ? 20 : 60)));
             } else {
@@ -352,7 +352,7 @@ class ChangeFeedTest {
     @CsvSource({"other, 0", "cluster, 1"})
     void fileOfAnotherClusterOrPartitionIsNotServed(String clusterId, int partition) throws IOException {
         var foreignFiles = new FeedFiles(directory.resolve("foreign"), clusterId, partition);
-        addEntries(new ChangeFeed(foreignFiles, clockNanos::get, disk), 0, 10);
+        addEntries(new ChangeFeed(foreignFiles, clockNanos::get, disk, Duration.ofMinutes(10)), 0, 10);
         addEntries(feed, 10, 20);
         Path foreignFile = foreignFiles.getPath(0);
         Files.copy(foreignFile, directory.resolve("first").resolve(foreignFile.getFileName()));
@@ -430,7 +430,7 @@ class ChangeFeedTest {
         PageCacheDisk pageCache = new PageCacheDisk(directory);
         failSync(pageCache);
 
-        ChangeFeed restarted = new ChangeFeed(createFiles("first"), clockNanos::get, pageCache);
+        ChangeFeed restarted = new ChangeFeed(createFiles("first"), clockNanos::get, pageCache, Duration.ofMinutes(10));
         addEntries(restarted, 0, 10);
         pageCache.evictPages();
 
@@ -456,7 +456,7 @@ class ChangeFeedTest {
 
     /** Leaves the changes in (0, 10] of {@link #feed} in the page cache only. */
     private void failSync(PageCacheDisk pageCache) throws IOException {
-        feed = new ChangeFeed(createFiles("first"), clockNanos::get, pageCache);
+        feed = new ChangeFeed(createFiles("first"), clockNanos::get, pageCache, Duration.ofMinutes(10));
         queueEntries(feed, 0, 10, 1);
         pageCache.isSyncFailing = true;
         assertThatIOException().isThrownBy(feed::syncEntries);
@@ -464,7 +464,7 @@ class ChangeFeedTest {
     }
 
     private ChangeFeed openFeed(String name) throws IOException {
-        return new ChangeFeed(createFiles(name), clockNanos::get, disk);
+        return new ChangeFeed(createFiles(name), clockNanos::get, disk, Duration.ofMinutes(10));
     }
 
     private FeedFiles createFiles(String name) {
@@ -481,7 +481,8 @@ class ChangeFeedTest {
         byte[] row = Arrays.copyOf(
                 TruckRecord.allocate(new byte[] {'T'}, new byte[0], 0, 0, TruckRecord.MAX_FIX_COUNT), 589);
         for (long sequence : listSequences(after, through)) {
-            feed.addEntry(new ChangeFeed.Entry(sequence - 2, sequence, Collections.nCopies(changeCount, row)));
+            feed.addEntry(new ChangeFeed.Entry(
+                    sequence - 2, sequence, Collections.nCopies(changeCount, row), EntryHeader.ABSENT));
         }
     }
 
@@ -496,7 +497,7 @@ class ChangeFeedTest {
         for (long position = after; position < appliedSequence; ) {
             FeedPage page = feed.readPage(position, appliedSequence);
             assertThat(page.getCoverage()).as("coverage after %d", position).isEqualTo(FeedPage.Coverage.COVERED);
-            FeedBlocks.decodePage(page).getChangesList().forEach(change -> sequences.add(change.getSequence()));
+            FeedBlocks.decodePage(page, 0).getChangesList().forEach(change -> sequences.add(change.getSequence()));
             position = page.getThrough();
         }
         return sequences;

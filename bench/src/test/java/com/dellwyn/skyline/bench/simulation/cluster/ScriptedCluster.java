@@ -25,34 +25,34 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
-/** A simulated cluster of three nodes, with the calls of a client that backs it up or restores it. Each runs until it ends. */
-final class RestoredCluster {
+/** A simulated cluster of three nodes, with the calls of one client. Each call runs the simulation until it ends. */
+final class ScriptedCluster {
     private static final int PAGE_ROW_COUNT = 20;
 
     final Simulation simulation;
     final SimulatedCluster cluster;
     int gatewayId = 1;
 
-    RestoredCluster(Simulation simulation, Consumer<ControlPolicy.Builder> policy) {
+    ScriptedCluster(Simulation simulation, Consumer<ControlPolicy.Builder> policy) {
         this.simulation = simulation;
         cluster = new SimulatedCluster(simulation, new ClusterSettings(3, 4, 600, 32, 2, 0, Duration.ofMillis(1)));
         cluster.editSettings(settings -> policy.accept(settings.getPolicyBuilder()));
         cluster.start();
     }
 
-    RestoredCluster(Simulation simulation) {
+    ScriptedCluster(Simulation simulation) {
         this(simulation, _ -> {});
     }
 
-    static void runScenario(Consumer<RestoredCluster> scenario) {
-        SeedRunner.runSeed(2, simulation -> scenario.accept(new RestoredCluster(simulation)));
+    static void runScenario(Consumer<ScriptedCluster> scenario) {
+        SeedRunner.runSeed(2, simulation -> scenario.accept(new ScriptedCluster(simulation)));
     }
 
     /** Returns the backup of another cluster after {@code scenario}. */
-    static BackupPage recordBackup(Consumer<RestoredCluster> scenario) {
+    static BackupPage recordBackup(Consumer<ScriptedCluster> scenario) {
         AtomicReference<BackupPage> backup = new AtomicReference<>();
         SeedRunner.runSeed(1, simulation -> {
-            RestoredCluster source = new RestoredCluster(simulation);
+            ScriptedCluster source = new ScriptedCluster(simulation);
             scenario.accept(source);
             backup.set(source.takeBackup());
         });
