@@ -118,7 +118,7 @@ final class RestoreTest {
                     ScriptedCluster target = new ScriptedCluster(simulation);
                     List<RestoreRequest> requests = listRequests(backup, false);
                     var begin = target.cluster.getNode(2).getFleet().restoreFleet(requests.getFirst());
-                    simulation.runFor(simulation.drawDuration(0.01, 10));
+                    simulation.runFor(Duration.ofNanos(simulation.getRandom().nextLong(30_000_000)));
                     boolean isApplied = target.applyUpdate(createTruck("live")).getApplied();
                     Status.Code code = target.awaitStatus(begin).getCode();
                     restoreCodes.add(code);
