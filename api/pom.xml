@@ -12,6 +12,12 @@
   <artifactId>skyline-api</artifactId>
   <description>The protobuf schema of the public API and its generated code.</description>
 
+  <properties>
+    <!-- Applications use this library on Java 17. -->
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.google.protobuf</groupId>

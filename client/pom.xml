@@ -12,6 +12,12 @@
   <artifactId>skyline-client</artifactId>
   <description>The Java client library.</description>
 
+  <properties>
+    <!-- Applications use this library on Java 17. -->
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.dellwyn.skyline</groupId>

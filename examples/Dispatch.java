@@ -31,7 +31,7 @@ public class Dispatch {
                     .setHoursLeft(10)
                     .addFixes(Fix.newBuilder().setLat(32.80).setLon(-96.81))
                     .build();
-            UpdateResult result = client.applyUpdates(List.of(truck)).getFirst();
+            UpdateResult result = client.applyUpdates(List.of(truck)).get(0);
             if (result.hasError()) {
                 throw new IllegalStateException(result.getError().getMessage());
             }

@@ -1,24 +1,32 @@
 import { SkylineError, computeBackoffMs, isOutcomeUnknown, isRetryable } from "./errors.js";
 import { encodeMessage } from "./json.js";
+import { TokenSource } from "./token-source.js";
 
 /**
  * @typedef {object} ClientOptions
  * @property {string[]} urls One or more gateways, such as http://127.0.0.1:7400.
- * @property {string} [token]
+ * @property {string | (() => string | Promise<string>)} [token] A function provides tokens that expire. It is called before
+ *   the first request, and after a gateway has refused the last token, at most once a second.
  * @property {number} [timeoutMs] For how long a call or an update is retried. Default: 30,000.
  * @property {number} [attemptTimeoutMs] For how long one gateway may be silent. It doubles after each timeout. Default: 5,000.
  * @property {number} [maxAgeMs] An answer whose latest frame left the gateway longer ago is stale. Default: 2,000.
  * @property {typeof WebSocket} [WebSocket] Replaces the global class, which Node.js 20 lacks by default.
  */
 
-/** The characters that a WebSocket subprotocol may hold. */
-const TOKEN_PATTERN = /^[\w!#$%&'*+.^`|~-]+$/;
+/** The statuses of a proxy that say that it has not forwarded the request. The writer halves a batch at INVALID_ARGUMENT. */
+const CODES_BY_PROXY_STATUS = new Map([
+  [400, "FAILED_PRECONDITION"],
+  [401, "UNAUTHENTICATED"],
+  [403, "PERMISSION_DENIED"],
+  [413, "INVALID_ARGUMENT"],
+  [414, "FAILED_PRECONDITION"],
+  [431, "FAILED_PRECONDITION"],
+]);
 
 /** The options and the HTTP transport. All traffic goes to one gateway until that fails. */
 export class Gateways {
   #urls;
   #index;
-  #token;
   #WebSocket;
   /** @type {Set<AbortController>} */
   #requests = new Set();
@@ -33,9 +41,6 @@ export class Gateways {
     ) {
       throw new TypeError(`urls is ${JSON.stringify(urls)}, but must be an array of one or more http or https URLs`);
     }
-    if (token !== undefined && !TOKEN_PATTERN.test(token)) {
-      throw new TypeError("token must have only ASCII letters, digits and !#$%&'*+-.^_`|~");
-    }
     for (const [name, value] of Object.entries({ timeoutMs, attemptTimeoutMs, maxAgeMs })) {
       if (!(value > 0 && value < 2 ** 31)) {
         throw new RangeError(`${name} is ${value}, but must be above 0 and below 2^31`);
@@ -43,7 +48,7 @@ export class Gateways {
     }
     this.#urls = urls.map((url) => url.replace(/\/$/, ""));
     this.#index = Math.floor(Math.random() * urls.length);
-    this.#token = token;
+    this.tokens = new TokenSource(token);
     this.#WebSocket = WebSocket;
     this.timeoutMs = timeoutMs;
     this.attemptTimeoutMs = attemptTimeoutMs;
@@ -118,9 +123,12 @@ export class Gateways {
     return socketClass;
   }
 
-  /** @param {string} url */
-  openSocket(url) {
-    const protocols = this.#token === undefined ? [] : ["skyline", `bearer.${this.#token}`];
+  /**
+   * @param {string} url
+   * @param {string | undefined} token
+   */
+  openSocket(url, token) {
+    const protocols = token === undefined ? [] : ["skyline", `bearer.${token}`];
     return new (this.getWebSocketClass())(`${url.replace(/^http/, "ws")}/v1/watch`, protocols);
   }
 
@@ -200,14 +208,24 @@ export class Gateways {
       request.abort(new SkylineError("DEADLINE_EXCEEDED", `${url}${path} did not respond within ${timeoutMs} ms`));
     }, timeoutMs);
     this.#requests.add(request);
+    // Probes need no token, and say nothing about one.
+    const tokenRequest = path.startsWith("/v1/") ? this.tokens.getToken() : undefined;
     try {
+      const token = await new Promise((resolve, reject) => {
+        request.signal.onabort = () => reject(request.signal.reason);
+        Promise.resolve(tokenRequest).then(resolve, reject);
+      });
       /** @type {Record<string, string>} */
-      const headers = this.#token === undefined ? {} : { authorization: `Bearer ${this.#token}` };
+      const headers = token === undefined ? {} : { authorization: `Bearer ${token}` };
       const method = body === undefined ? "GET" : "POST";
       const response = await fetch(url + path, { method, headers, body, signal: request.signal });
       const text = await response.text();
       if (!response.ok) {
-        throw parseError(response, text);
+        const error = parseError(response, text);
+        throw tokenRequest ? this.tokens.recordFailure(error, tokenRequest) : error;
+      }
+      if (tokenRequest) {
+        this.tokens.recordAcceptance();
       }
       return text;
     } catch (cause) {
@@ -239,7 +257,10 @@ function parseError(response, text) {
     const { code, message } = JSON.parse(text).error;
     return new SkylineError(code ?? "UNKNOWN", message ?? text);
   } catch {
-    // A proxy's response says nothing about the outcome.
-    return new SkylineError("UNKNOWN", `${response.url} failed with HTTP status ${response.status}`);
+    const title = /<title>(.{1,200}?)<\/title>/.exec(text)?.[1];
+    return new SkylineError(
+      CODES_BY_PROXY_STATUS.get(response.status) ?? "UNKNOWN",
+      `${response.url} failed with HTTP status ${response.status}${title ? ` from a proxy: ${title}` : ""}`,
+    );
   }
 }

@@ -4,7 +4,10 @@ import { isOutcomeUnknown } from "./errors.js";
 import { encodeMessage } from "./json.js";
 
 const MAX_BATCH_UPDATE_COUNT = 5000;
-const MAX_BATCH_LENGTH = 1 << 20;
+/** Below nginx's default limit of 1 MiB. */
+const MAX_BATCH_BYTE_COUNT = 1_000_000;
+/** An attempt adds at most this much to an update: its number, its send time and a comma. */
+const ATTEMPT_BYTE_COUNT = 68;
 const MAX_CONCURRENT_BATCH_COUNT = 4;
 
 /**
@@ -101,14 +104,14 @@ export class UpdateWriter {
   #takeBatch() {
     /** @type {PendingUpdate[]} */
     const batch = [];
-    let length = 0;
+    let byteCount = 0;
     let maxSize = MAX_BATCH_UPDATE_COUNT;
     for (const truckId of this.#readyTruckIds) {
       const queue = this.#queuesByTruckId.get(truckId) ?? [];
       const endIndex = queue.findIndex((pending, index) => {
-        length += pending.json.length;
+        byteCount += countMaxBytes(pending.json) + ATTEMPT_BYTE_COUNT;
         maxSize = Math.min(maxSize, pending.maxBatchSize);
-        return batch.length + index >= (length > MAX_BATCH_LENGTH ? 1 : maxSize);
+        return batch.length + index >= (byteCount > MAX_BATCH_BYTE_COUNT ? 1 : maxSize);
       });
       if (endIndex === 0) {
         break;
@@ -152,7 +155,7 @@ export class UpdateWriter {
       .catch(({ code, message }) => ({ error: { code, message } }));
     this.#batchCount--;
     if (response?.error?.code === "INVALID_ARGUMENT" && batch.length > 1) {
-      // An update can exceed a limit of the gateway's JSON parser. Bisection lets it fail alone.
+      // An update can exceed a limit of the gateway's JSON parser, and a batch that of a proxy. Bisection finds what fits.
       for (const pending of batch) {
         pending.maxBatchSize = Math.ceil(batch.length / 2);
         pending.deadlineMs = --pending.attemptCount === 0 ? 0 : pending.deadlineMs;
@@ -243,6 +246,14 @@ export class UpdateWriter {
     }
     this.#sendBatches();
   }
+}
+
+/**
+ * Returns an upper bound of the length of `text` in UTF-8.
+ * @param {string} text
+ */
+function countMaxBytes(text) {
+  return text.length + 2 * (text.match(/[\u0080-\uffff]/g)?.length ?? 0);
 }
 
 function isBrowser() {

@@ -21,7 +21,8 @@ const MIN_BACKWARD_STEP_MS = 250;
 /**
  * @typedef {object} Connection
  * @property {string} url
- * @property {WebSocket} socket
+ * @property {Promise<string | undefined>} tokenRequest
+ * @property {WebSocket} [socket] Set once there is a token.
  * @property {boolean} isOpen
  * @property {number} lastMessageMs
  * @property {number} lastSyncMs
@@ -109,7 +110,7 @@ export class Watcher {
   /** @param {object} command */
   sendCommand(command) {
     if (this.#connection?.isOpen) {
-      this.#connection.socket.send(encodeMessage(command));
+      this.#connection.socket?.send(encodeMessage(command));
     }
   }
 
@@ -127,7 +128,7 @@ export class Watcher {
       if (byteCount > MAX_MESSAGE_BYTES) {
         throw new RangeError(`it has ${byteCount} bytes, but a message must have at most ${MAX_MESSAGE_BYTES}`);
       }
-      this.#connection?.socket.send(json);
+      this.#connection?.socket?.send(json);
     } catch (cause) {
       const error = new SkylineError("INVALID_ARGUMENT", `the ${name} command cannot be sent: ${cause}`, { cause });
       queueMicrotask(() => this.#queriesById.get(id)?.handleError(error));
@@ -178,10 +179,42 @@ export class Watcher {
       return;
     }
     const url = this.#gateways.currentUrl;
-    const socket = this.#gateways.openSocket(url);
-    const connection = { url, socket, isOpen: false, lastMessageMs: nowMs, lastSyncMs: nowMs, lastFreshMs: nowMs };
+    const { tokens } = this.#gateways;
+    const tokenRequest = tokens.getToken();
+    /** @type {Connection} */
+    const connection = {
+      url,
+      tokenRequest,
+      isOpen: false,
+      lastMessageMs: nowMs,
+      lastSyncMs: nowMs,
+      lastFreshMs: nowMs,
+    };
+    if (tokens.fixed) {
+      this.#openSocket(connection, tokens.fixed.token);
+      this.#connection = connection;
+      return;
+    }
     this.#connection = connection;
+    tokenRequest
+      .then(
+        (token) => connection === this.#connection && this.#openSocket(connection, token),
+        (error) => this.#reconnect(connection, error),
+      )
+      .catch((cause) =>
+        this.endQueries(new SkylineError("INVALID_ARGUMENT", `cannot open ${url}: ${cause}`, { cause })),
+      );
+  }
+
+  /**
+   * @param {Connection} connection
+   * @param {string | undefined} token
+   */
+  #openSocket(connection, token) {
+    const { url } = connection;
+    const socket = (connection.socket = this.#gateways.openSocket(url, token));
     socket.onopen = () => {
+      this.#gateways.tokens.recordAcceptance();
       connection.isOpen = true;
       this.#syncClock(connection);
       this.#queries.forEach((query) => query.sendCommands());
@@ -207,6 +240,19 @@ export class Watcher {
     });
   }
 
+  /**
+   * @param {Connection} connection
+   * @param {SkylineError} refusal
+   */
+  #handleLossOfAccess(connection, refusal) {
+    const error = this.#gateways.tokens.recordFailure(refusal, connection.tokenRequest);
+    if (error === refusal) {
+      this.endQueries(error);
+    } else {
+      this.#reconnect(connection, error);
+    }
+  }
+
   /** @param {Connection} connection */
   #syncClock(connection) {
     connection.lastSyncMs = this.getTimeMs();
@@ -224,6 +270,8 @@ export class Watcher {
       const { code, message, query_id } = frame.error;
       if (query_id) {
         this.#queriesById.get(query_id)?.handleError(new SkylineError(code, message));
+      } else if (ACCESS_ERROR_CODES.includes(code)) {
+        this.#handleLossOfAccess(connection, new SkylineError(code, message));
       } else {
         // Any unanswered command may be the refused one, so all of them are repeated.
         const error = new SkylineError("UNKNOWN", `${connection.url} refused a command with ${code}: ${message}`);

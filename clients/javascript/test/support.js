@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { SkylineClient } from "@dellwyn/skyline-client";
 
 /** @param {string} path */
-function readTestFile(path) {
+export function readTestFile(path) {
   return readFileSync(`${process.env.SKYLINE_TEST_DIRECTORY}/${path}`, "utf8");
 }
 
@@ -12,7 +12,7 @@ function readTestFile(path) {
 export const NODES = JSON.parse(readTestFile("cluster/cluster.json")).nodes;
 export const PICKUP = { lat: 41.88, lon: -87.63 };
 
-/** @param {"read" | "write"} role */
+/** @param {"dispatcher" | "read" | "write"} role */
 export function readToken(role) {
   return readTestFile(`security/${role}.token`).trim();
 }

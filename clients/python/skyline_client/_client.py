@@ -9,6 +9,7 @@ from . import _holds
 from ._errors import SkylineError
 from ._gateways import Gateways
 from ._standing_query import StandingQuery
+from ._token_source import TokenProvider, TokenSource
 from ._update_writer import UpdateWriter
 from ._watcher import Watcher
 from ._window import WINDOW_FIELDS
@@ -24,7 +25,8 @@ class SkylineClient:
 
     Args:
         urls: One or more gateways, such as http://127.0.0.1:7400.
-        token: The bearer token.
+        token: The bearer token, or a function that provides tokens that expire. It is called before the first request,
+            and after a gateway has refused the last token, at most once a second. It may be async, or block.
         ssl_context: For a private certificate authority: ssl.create_default_context(cafile="ca.pem").
         timeout_seconds: For how long a call or an update is retried.
         attempt_timeout_seconds: For how long one gateway may be silent. It doubles after each timeout.
@@ -35,7 +37,7 @@ class SkylineClient:
         self,
         urls: str | Sequence[str],
         *,
-        token: str | None = None,
+        token: str | TokenProvider | None = None,
         ssl_context: ssl.SSLContext | None = None,
         timeout_seconds: float = 30,
         attempt_timeout_seconds: float = 5,
@@ -48,10 +50,8 @@ class SkylineClient:
         ):
             if not value > 0:
                 raise ValueError(f"{name} is {value}, but must be above 0")
-        if token is not None and not (token.isascii() and token.isprintable()):
-            raise ValueError("token must be printable ASCII; strip the line break of a token file")
         url_list = [urls] if isinstance(urls, str) else urls
-        self._gateways = Gateways(url_list, token, ssl_context, timeout_seconds, attempt_timeout_seconds)
+        self._gateways = Gateways(url_list, TokenSource(token), ssl_context, timeout_seconds, attempt_timeout_seconds)
         self._writer = UpdateWriter(self._gateways)
         self._watcher = Watcher(self._gateways, max_age_seconds)
 

@@ -1,6 +1,7 @@
 import asyncio
 import json
 import random
+import re
 import ssl
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -9,8 +10,19 @@ from typing import Any
 import aiohttp
 
 from ._errors import RETRYABLE_CODES, UNKNOWN_OUTCOME_CODES, SkylineError, compute_backoff_seconds, create_closed_error
+from ._token_source import TokenSource
 
 _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, check_circular=False)
+
+# The statuses of a proxy that say that it has not forwarded the request. The writer halves a batch at INVALID_ARGUMENT.
+_CODES_BY_PROXY_STATUS = {
+    400: "FAILED_PRECONDITION",
+    401: "UNAUTHENTICATED",
+    403: "PERMISSION_DENIED",
+    413: "INVALID_ARGUMENT",
+    414: "FAILED_PRECONDITION",
+    431: "FAILED_PRECONDITION",
+}
 
 
 def encode_message(message: Mapping[str, object]) -> str:
@@ -20,12 +32,23 @@ def encode_message(message: Mapping[str, object]) -> str:
         raise SkylineError("INVALID_ARGUMENT", f"{message!r:.300} has no JSON form: {cause}") from cause
 
 
-def _create_session(token: str | None, ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
-    return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=ssl_context),
-        headers={} if token is None else {"Authorization": f"Bearer {token}"},
-        timeout=aiohttp.ClientTimeout(),
-    )
+def _create_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context), timeout=aiohttp.ClientTimeout())
+
+
+def _create_headers(token: str | None) -> dict[str, str]:
+    return {} if token is None else {"Authorization": f"Bearer {token}"}
+
+
+def _parse_error(url: str, status: int, content: bytes) -> SkylineError:
+    try:
+        error = json.loads(content)["error"]
+        return SkylineError(error["code"], error["message"])
+    except (ValueError, KeyError, TypeError):
+        title = re.search(rb"<title>(.{1,200}?)</title>", content)
+        cause = f" from a proxy: {title[1].decode(errors='replace')}" if title else ""
+        code = _CODES_BY_PROXY_STATUS.get(status, "UNKNOWN")
+        return SkylineError(code, f"{url} failed with HTTP status {status}{cause}")
 
 
 class Gateways:
@@ -34,21 +57,22 @@ class Gateways:
     def __init__(
         self,
         urls: Sequence[str],
-        token: str | None,
+        tokens: TokenSource,
         ssl_context: ssl.SSLContext | None,
         timeout_seconds: float,
         attempt_timeout_seconds: float,
     ) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"urls is {urls!r}, but must be one or more http or https URLs")
+        self.tokens = tokens
         self.timeout_seconds = timeout_seconds
         self.attempt_timeout_seconds = attempt_timeout_seconds
         self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
         self.current_url = random.choice(self._urls)
         ssl_context = ssl_context or ssl.create_default_context()
-        self._call_session = _create_session(token, ssl_context)
+        self._call_session = _create_session(ssl_context)
         # Slow calls can hold every connection of their pool, which must not delay the watcher's socket and probes.
-        self._watch_session = _create_session(token, ssl_context)
+        self._watch_session = _create_session(ssl_context)
 
     @property
     def is_closed(self) -> bool:
@@ -98,12 +122,16 @@ class Gateways:
         except SkylineError:
             return False
 
-    async def open_socket(self, url: str) -> aiohttp.ClientWebSocketResponse:
+    async def open_socket(self, url: str, token: str | None) -> aiohttp.ClientWebSocketResponse:
         try:
-            return await self._watch_session.ws_connect(f"{url}/v1/watch", max_msg_size=0)
+            headers = _create_headers(token)
+            socket = await self._watch_session.ws_connect(f"{url}/v1/watch", headers=headers, max_msg_size=0)
         except aiohttp.WSServerHandshakeError as cause:
             code = {401: "UNAUTHENTICATED", 403: "PERMISSION_DENIED"}.get(cause.status, "UNAVAILABLE")
-            raise SkylineError(code, f"{url}/v1/watch failed with HTTP status {cause.status}") from cause
+            hint = "; a proxy must pass on the Upgrade and Connection headers" if cause.status == 400 else ""
+            raise SkylineError(code, f"{url}/v1/watch failed with HTTP status {cause.status}{hint}") from cause
+        self.tokens.record_acceptance()
+        return socket
 
     async def call_with_retries(
         self,
@@ -155,25 +183,25 @@ class Gateways:
     async def fetch_body(
         self, session: aiohttp.ClientSession, url: str, path: str, body: str | None, timeout_seconds: float
     ) -> bytes:
-        if self.is_closed:
-            raise create_closed_error()
+        # Probes need no token, and say nothing about one.
+        needs_token = path.startswith("/v1/")
+        method = "GET" if body is None else "POST"
         try:
-            async with (
-                asyncio.timeout(timeout_seconds),
-                session.request("GET" if body is None else "POST", url + path, data=body) as response,
-            ):
-                content = await response.read()
+            async with asyncio.timeout(timeout_seconds):
+                token = await self.tokens.get_token() if needs_token else None
+                if self.is_closed:
+                    raise create_closed_error()
+                async with session.request(method, url + path, data=body, headers=_create_headers(token)) as response:
+                    content = await response.read()
         except TimeoutError as cause:
             raise SkylineError(
                 "DEADLINE_EXCEEDED", f"{url}{path} did not respond within {timeout_seconds:.3g} s"
             ) from cause
         except (aiohttp.ClientError, OSError) as cause:
             raise SkylineError("UNAVAILABLE", f"the connection to {url} failed: {cause}") from cause
-        if response.status == 200:
-            return content
-        try:
-            error = json.loads(content)["error"]
-            raise SkylineError(error["code"], error["message"])
-        except (ValueError, KeyError, TypeError):
-            # A proxy's response says nothing about the outcome.
-            raise SkylineError("UNKNOWN", f"{url}{path} failed with HTTP status {response.status}") from None
+        if response.status != 200:
+            error = _parse_error(url + path, response.status, content)
+            raise self.tokens.record_failure(error, token) if needs_token else error
+        if needs_token:
+            self.tokens.record_acceptance()
+        return content

@@ -27,7 +27,7 @@ async def hold_truck(gateways: Gateways, truck_id: str, hold_id: str, options: M
         return max(time.monotonic() - start, time.time() - system_start) < _MAX_RETRY_SECONDS
 
     try:
-        request = {"truck_id": truck_id, "hold_id": hold_id, **options}
+        request: dict[str, object] = {"truck_id": truck_id, "hold_id": hold_id, **options}
         return cast(HoldResponse, await gateways.call_with_retries("/v1/holds", request, allow_retry))
     except SkylineError as error:
         is_settled = not has_unknown_outcome and error.code not in UNKNOWN_OUTCOME_CODES

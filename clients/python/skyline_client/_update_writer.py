@@ -9,7 +9,10 @@ from ._gateways import Gateways, encode_message
 from .messages import ApiError, Update, UpdateResult
 
 _MAX_BATCH_UPDATE_COUNT = 5000
+# Below nginx's default limit of 1 MiB.
 _MAX_BATCH_BYTE_COUNT = 1_000_000
+# An attempt adds at most this much to an update: its number, its send time and a comma.
+_ATTEMPT_BYTE_COUNT = 68
 _MAX_CONCURRENT_BATCH_COUNT = 4
 
 
@@ -127,7 +130,7 @@ class UpdateWriter:
             queue = self._queues_by_truck_id[self._ready_truck_ids[0]]
             start_size = len(batch)
             for pending in queue:
-                byte_count += len(pending.json) + 1
+                byte_count += len(pending.json) + _ATTEMPT_BYTE_COUNT
                 max_size = min(max_size, 1 if byte_count > _MAX_BATCH_BYTE_COUNT else pending.max_batch_size)
                 if len(batch) >= max_size:
                     break
@@ -176,7 +179,7 @@ class UpdateWriter:
         self._complete_batch(batch, results)
 
     def _bisect_batch(self, batch: list[_PendingUpdate]) -> None:
-        """Lets an update that exceeds a limit of the gateway's JSON parser fail alone."""
+        """Lets an update that exceeds a limit of the gateway's JSON parser fail alone, and a batch fit a proxy."""
         for pending in batch:
             pending.max_batch_size = (len(batch) + 1) // 2
             pending.attempt_count -= 1

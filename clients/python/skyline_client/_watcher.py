@@ -101,12 +101,15 @@ class Watcher:
     async def _maintain_connection(self) -> None:
         while self._queries:
             url = self._gateways.current_url
+            token = None
             try:
-                await self._run_connection(url)
+                async with asyncio.timeout(self._gateways.attempt_timeout_seconds):
+                    token = await self._gateways.tokens.get_token()
+                await self._run_connection(url, token)
                 continue
             except SkylineError as cause:
                 # A traceback would hand this task's frames to the callers that raise the error again.
-                error = SkylineError(cause.code, cause.message)
+                error = self._gateways.tokens.record_failure(SkylineError(cause.code, cause.message), token)
             except Exception as cause:
                 error = SkylineError("UNAVAILABLE", f"the connection to {url} failed: {cause!r}")
             self._gateways.record_failure(url)
@@ -118,10 +121,10 @@ class Watcher:
             self._failure_count += 1
             await asyncio.sleep(compute_backoff_seconds(self._failure_count))
 
-    async def _run_connection(self, url: str) -> None:
+    async def _run_connection(self, url: str, token: str | None) -> None:
         """Returns when no query is left, and raises when the connection fails."""
         async with asyncio.timeout(self._gateways.attempt_timeout_seconds):
-            socket = await self._gateways.open_socket(url)
+            socket = await self._gateways.open_socket(url, token)
         self._commands = asyncio.Queue()
         self._last_message_ms = self._last_fresh_ms = self.get_time_ms()
         self._sync_clock()
@@ -196,6 +199,8 @@ class Watcher:
     def _apply_frame(self, frame: Any) -> None:
         now_ms = self._last_message_ms = self.get_time_ms()
         if error := frame.get("error"):
+            if not error.get("query_id") and error["code"] in ("UNAUTHENTICATED", "PERMISSION_DENIED"):
+                raise SkylineError(error["code"], error["message"])
             self._dispatch_error(error.get("query_id"), error["code"], error["message"])
             return
         self._failure_count = 0

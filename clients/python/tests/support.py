@@ -13,6 +13,7 @@ from skyline_client.messages import Query, Update
 
 _DIRECTORY = Path(os.environ["SKYLINE_TEST_DIRECTORY"])
 NODES = json.loads((_DIRECTORY / "cluster/cluster.json").read_text())["nodes"]
+ISSUER = (_DIRECTORY / "issuer").read_text()
 PICKUP = {"lat": 41.88, "lon": -87.63}
 
 

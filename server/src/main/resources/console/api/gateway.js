@@ -3,7 +3,7 @@ import { SkylineClient } from "../skyline-client/index.js";
 const TOKEN_STORAGE_KEY = "skyline.token";
 
 /** Half of the gateway's limit on request headers, above which it cannot say that it does not know the token. */
-const MAX_TOKEN_LENGTH = 4096;
+const MAX_TOKEN_LENGTH = 16_384;
 
 /** A first answer or explanation waits for its zone to load, and there is no other gateway to try. */
 const TIMEOUT_MS = 15_000;

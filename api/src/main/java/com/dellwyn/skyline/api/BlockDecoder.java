@@ -51,7 +51,7 @@ public final class BlockDecoder {
             parts.add(ownChanges.substring(offset, reference.getOffset()));
             parts.add(blocks.get(reference.getIndex()));
             offset = reference.getOffset();
-            byteCount += parts.getLast().size();
+            byteCount += parts.get(parts.size() - 1).size();
             // An answer has each block at most once.
             requireInRange("expanded size", byteCount, 0, MAX_TABLE_BYTES);
         }

@@ -36,6 +36,11 @@ public final class CredentialOptions {
         return caCertificate;
     }
 
+    /** Unlike a pipe, such a file can be read again. */
+    public boolean hasRegularTokenFile() {
+        return tokenFile != null && Files.isRegularFile(tokenFile);
+    }
+
     /** Returns null if the token is absent or blank. */
     public @Nullable String readToken() {
         String token = tokenFile == null ? System.getenv("SKYLINE_TOKEN") : readTokenFile(tokenFile);

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.client.ClientOptions;
 import com.dellwyn.skyline.client.SkylineClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,9 +40,15 @@ final class ConnectionOptions {
     }
 
     SkylineClient openClient(Duration defaultTimeout) {
-        return new SkylineClient(new ClientOptions(urls)
+        String token = credentials.readToken();
+        ClientOptions options = new ClientOptions(urls)
                 .setCaCertificate(credentials.getCaCertificate(urls))
-                .setToken(credentials.readToken())
-                .setTimeout(getTimeout(defaultTimeout)));
+                .setToken(token)
+                .setTimeout(getTimeout(defaultTimeout));
+        if (token != null && credentials.hasRegularTokenFile()) {
+            // A long command continues if another program renews the file.
+            options.setTokenProvider(() -> Objects.requireNonNull(credentials.readToken(), "--token-file is empty"));
+        }
+        return new SkylineClient(options);
     }
 }

@@ -77,6 +77,7 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(110)
                 .setUsageHelpLongOptionsMaxWidth(32)
+                .setExecutionStrategy(Main::runLastCommand)
                 .setParameterExceptionHandler(Main::reportUsageError)
                 .setExecutionExceptionHandler(Main::reportFailure);
         commandLine.getCommandSpec().version("skyline " + Versions.getBuildVersion());
@@ -96,6 +97,23 @@ public final class Main {
         var commandLine = new CommandLine(new Main());
         (namedCommands.isEmpty() ? COMMANDS : namedCommands).forEach(commandLine::addSubcommand);
         return commandLine;
+    }
+
+    /** Only the last command runs, so it refuses the options of the commands before it. */
+    private static int runLastCommand(ParseResult parseResult) {
+        for (ParseResult result = parseResult; result.hasSubcommand(); result = result.subcommand()) {
+            for (OptionSpec option : result.matchedOptions()) {
+                if (!option.usageHelp()) {
+                    throw new ParameterException(
+                            result.commandSpec().commandLine(),
+                            "%s has no effect with the command %s"
+                                    .formatted(
+                                            option.longestName(),
+                                            result.subcommand().commandSpec().name()));
+                }
+            }
+        }
+        return new CommandLine.RunLast().execute(parseResult);
     }
 
     private static void addHelpOptions(CommandLine command) {

@@ -5,6 +5,7 @@ import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ public final class ClientOptions {
 
     @Nullable
     String token;
+
+    @Nullable
+    Callable<String> tokenProvider;
 
     Duration timeout = Duration.ofSeconds(30);
     Duration attemptTimeout = Duration.ofSeconds(5);
@@ -42,6 +46,7 @@ public final class ClientOptions {
         urls = other.urls;
         caCertificate = other.caCertificate;
         token = other.token;
+        tokenProvider = other.tokenProvider;
         timeout = other.timeout;
         attemptTimeout = other.attemptTimeout;
         silenceTimeout = other.silenceTimeout;
@@ -59,13 +64,28 @@ public final class ClientOptions {
         return this;
     }
 
-    /** Sets the bearer token that every call carries. */
+    /** Sets the bearer token that every call carries, in place of a token provider. */
     public ClientOptions setToken(@Nullable String token) {
-        if (token != null && !token.matches("[!-~]+")) {
+        this.token = token == null ? null : requireWellFormedToken(token);
+        tokenProvider = null;
+        return this;
+    }
+
+    /**
+     * Sets the source of tokens that expire, in place of a fixed token. The client calls it before its first request, and
+     * after a gateway has refused the last token, at most once a second. It may block, but needs its own timeout.
+     */
+    public ClientOptions setTokenProvider(Callable<String> tokenProvider) {
+        this.tokenProvider = tokenProvider;
+        token = null;
+        return this;
+    }
+
+    static String requireWellFormedToken(@Nullable String token) {
+        if (token == null || !token.matches("[!-~]+")) {
             throw new IllegalArgumentException("token is malformed; expected printable ASCII without spaces");
         }
-        this.token = token;
-        return this;
+        return token;
     }
 
     /** Sets for how long a call or an update is retried. */
@@ -120,7 +140,7 @@ public final class ClientOptions {
     }
 
     private static Duration requirePositive(String name, Duration value) {
-        if (!value.isPositive()) {
+        if (value.compareTo(Duration.ZERO) <= 0) {
             throw new IllegalArgumentException(name + " is " + value + "; expected a positive duration");
         }
         return value;

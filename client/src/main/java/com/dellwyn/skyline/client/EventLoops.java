@@ -32,7 +32,7 @@ final class EventLoops implements AutoCloseable {
 
         private Loop(EventLoop eventLoop) {
             this.eventLoop = eventLoop;
-            var _ = eventLoop.scheduleWithFixedDelay(this::onTick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+            var unused = eventLoop.scheduleWithFixedDelay(this::onTick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
         }
 
         /** Returns a time before which all input has been read. The thread polls its sockets between two ticks. */
@@ -76,6 +76,6 @@ final class EventLoops implements AutoCloseable {
     /** Returns at once. The threads end when the channels on them have closed. */
     @Override
     public void close() {
-        var _ = group.shutdownGracefully();
+        var unused = group.shutdownGracefully();
     }
 }

@@ -87,13 +87,13 @@ final class GatewayMonitor implements Runnable {
             if (gateway.needsCutOffCheck) {
                 gateway.needsCutOffCheck = false;
                 cutOffChecks.compute(
-                        gateway, (_, check) -> check != null && check.isAlive() ? check : startCutOffCheck(gateway));
+                        gateway, (key, check) -> check != null && check.isAlive() ? check : startCutOffCheck(gateway));
             }
         }
     }
 
     private Thread startCutOffCheck(Gateway gateway) {
-        return Thread.startVirtualThread(
+        return Threads.startThread(
                 new CutOffCheck(gateway, () -> alternatives.apply(gateway), this::probeReachability));
     }
 
@@ -106,13 +106,13 @@ final class GatewayMonitor implements Runnable {
     private void startProbe(Gateway gateway) {
         if (probedGateways.add(gateway)) {
             ManagedChannel channel = probeChannels.computeIfAbsent(gateway, channelFactory);
-            Thread.startVirtualThread(() -> sendProbe(gateway, channel));
+            Threads.startThread(() -> sendProbe(gateway, channel));
         }
     }
 
     private void sendProbe(Gateway gateway, ManagedChannel channel) {
         try {
-            var _ = HealthCheck.isServing(channel, CallOptions.DEFAULT.withDeadlineAfter(maxTimeout));
+            var unused = HealthCheck.isServing(channel, CallOptions.DEFAULT.withDeadlineAfter(maxTimeout));
             gateway.recordResponse();
         } catch (StatusRuntimeException e) {
             if (RetryPolicy.isRetryable(e.getStatus().getCode().name())) {

@@ -2,9 +2,10 @@ package com.dellwyn.skyline.client;
 
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.SkylineGrpc.SkylineBlockingStub;
+import com.google.common.primitives.Longs;
+import io.grpc.ClientInterceptor;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
@@ -37,7 +38,7 @@ final class GatewayPool implements AutoCloseable {
     private static final long KEEP_ALIVE_SECONDS = 10;
 
     private final List<Gateway> gateways;
-    private final Metadata headers = new Metadata();
+    private final List<ClientInterceptor> tokenInterceptors = new ArrayList<>();
     private final @Nullable SslContext sslContext;
     private final long pingTimeoutMs;
     private final Map<Gateway, SharedChannel> sharedChannels = new HashMap<>();
@@ -53,14 +54,17 @@ final class GatewayPool implements AutoCloseable {
         gateways = options.urls.stream().map(Gateway::new).toList();
         streamIndex = ThreadLocalRandom.current().nextInt(gateways.size());
         requestIndex = streamIndex;
-        pingTimeoutMs = 2 * Math.clamp(options.attemptTimeout.toMillis(), 1L, Integer.MAX_VALUE);
+        pingTimeoutMs = 2 * Longs.constrainToRange(options.attemptTimeout.toMillis(), 1, Integer.MAX_VALUE);
         if (options.token != null) {
-            headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + options.token);
+            tokenInterceptors.add(
+                    MetadataUtils.newAttachHeadersInterceptor(TokenInterceptor.createHeaders(options.token)));
+        } else if (options.tokenProvider != null) {
+            tokenInterceptors.add(new TokenInterceptor(options.tokenProvider, options.monotonicClockNanos));
         }
         sslContext = options.urls.stream().anyMatch(GatewayPool::usesTls) ? createSslContext(options) : null;
-        monitor = Thread.ofVirtual()
-                .name("skyline-gateway-monitor")
-                .unstarted(new GatewayMonitor(
+        monitor = Threads.createThread(
+                "skyline-gateway-monitor",
+                new GatewayMonitor(
                         gateways,
                         eventLoops,
                         gateway -> openChannel(gateway, selectLoop()),
@@ -166,7 +170,7 @@ final class GatewayPool implements AutoCloseable {
         requireOpen();
         return sharedChannels.computeIfAbsent(
                 gateway,
-                _ -> new SharedChannel(selectLoop()
+                unused -> new SharedChannel(selectLoop()
                         .configureChannel(configureChannel(gateway.url))
                         .keepAliveTime(KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
                         .keepAliveTimeout(pingTimeoutMs, TimeUnit.MILLISECONDS)
@@ -210,7 +214,7 @@ final class GatewayPool implements AutoCloseable {
                 .disableRetry()
                 .disableServiceConfigLookUp()
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .intercept(tokenInterceptors)
                 .intercept(new ShutdownRaceInterceptor());
         return usesTls(url) ? builder.sslContext(sslContext) : builder.usePlaintext();
     }

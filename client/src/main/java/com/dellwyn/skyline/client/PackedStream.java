@@ -86,7 +86,7 @@ public final class PackedStream implements AutoCloseable {
             sendSubscribe(subscription);
             if (!connecting) {
                 connecting = true;
-                Thread.ofVirtual().name("skyline-watch").start(this::maintainConnection);
+                Threads.createThread("skyline-watch", this::maintainConnection).start();
             }
         }
         return subscription;
@@ -133,7 +133,7 @@ public final class PackedStream implements AutoCloseable {
                 "the query has %d bytes, but must have at most %d; check equipment and min_cut"
                         .formatted(command.getSerializedSize(), MAX_COMMAND_BYTES)));
         // The caller holds commandLock, so it cannot take deliveryLock.
-        Thread.startVirtualThread(() -> {
+        Threads.startThread(() -> {
             synchronized (deliveryLock) {
                 failQuery(subscription, error);
             }
@@ -154,7 +154,7 @@ public final class PackedStream implements AutoCloseable {
                 }
             });
             // The listener may have set this thread's interrupt status.
-            var _ = Thread.interrupted();
+            var unused = Thread.interrupted();
         }
     }
 
@@ -169,7 +169,7 @@ public final class PackedStream implements AutoCloseable {
                 resumeQueries(current);
                 // A first answer can take longer than the timeout, so the timeout grows until one arrives.
                 long timeoutNanos = silenceNanos << Math.min(silenceCount, MAX_SILENCE_DOUBLING_COUNT);
-                Thread monitor = Thread.startVirtualThread(() -> stalenessMonitor.monitorConnection(current, gateway));
+                Thread monitor = Threads.startThread(() -> stalenessMonitor.monitorConnection(current, gateway));
                 Status status = current.awaitEnd(silenceNanos, timeoutNanos, () -> !subscriptions.isEmpty());
                 monitor.interrupt();
                 if (!closed) {
@@ -177,7 +177,7 @@ public final class PackedStream implements AutoCloseable {
                 }
                 endConnection(current, Failures.toError(Failures.describeFailure(gateway.url, status)));
                 // A listener may have set this thread's interrupt status.
-                var _ = Thread.interrupted();
+                var unused = Thread.interrupted();
                 if (current.hasReceivedFrame()) {
                     failureCount = 0;
                     silenceCount = 0;
@@ -300,7 +300,7 @@ public final class PackedStream implements AutoCloseable {
                 subscription,
                 () -> subscription.listener.onDisconnect(
                         error.toBuilder().clearQueryId().build()));
-        Thread.startVirtualThread(() -> {
+        Threads.startThread(() -> {
             Uninterruptibles.sleepUninterruptibly(RESUME_RETRY_DELAY);
             synchronized (deliveryLock) {
                 if (subscriptions.containsKey(error.getQueryId())) {

@@ -121,7 +121,7 @@ final class PendingUpdate {
     }
 
     private static void callListener(Runnable call) {
-        var _ = Listeners.tryCall(call, "The writer continues");
+        var unused = Listeners.tryCall(call, "The writer continues");
     }
 
     private boolean lacksSendTime() {

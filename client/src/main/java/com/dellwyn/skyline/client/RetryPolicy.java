@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.client;
 
+import com.google.common.primitives.Ints;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +22,7 @@ final class RetryPolicy {
 
     /** Returns a jittered delay that doubles with {@code failureCount}, from 20 ms to 320 ms. */
     static long computeBackoffNanos(int failureCount) {
-        long limitNanos = FIRST_BACKOFF_NANOS << Math.clamp(failureCount - 1, 0, MAX_DOUBLING_COUNT);
+        long limitNanos = FIRST_BACKOFF_NANOS << Ints.constrainToRange(failureCount - 1, 0, MAX_DOUBLING_COUNT);
         return ThreadLocalRandom.current().nextLong(limitNanos / 2, limitNanos);
     }
 }

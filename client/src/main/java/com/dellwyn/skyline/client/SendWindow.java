@@ -42,7 +42,7 @@ final class SendWindow {
     void onBatchEnded(int updateCount, int completedCount, long sentNanos, long nowNanos) {
         if (completedCount > 0) {
             lastCompletionNanos = nowNanos;
-            maxUpdateCount += Math.ceilDiv(completedCount, growthDivisor);
+            maxUpdateCount += (completedCount + growthDivisor - 1) / growthDivisor;
         } else if (nowNanos - sentNanos >= slowBatchNanos && lastCompletionNanos - sentNanos <= 0) {
             maxUpdateCount = Math.max(MIN_UPDATE_COUNT, Math.min(maxUpdateCount, inFlightUpdateCount) / 2);
         }

@@ -111,7 +111,7 @@ public final class SkylineClient implements AutoCloseable {
 
     /** Opens a connection for standing queries with their current answers. */
     public Watcher openWatcher() {
-        return new Watcher(openStream(MoreExecutors.newSequentialExecutor(Thread::startVirtualThread)));
+        return new Watcher(openStream(MoreExecutors.newSequentialExecutor(Threads::startThread)));
     }
 
     /**

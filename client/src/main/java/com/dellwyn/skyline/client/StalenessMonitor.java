@@ -51,7 +51,7 @@ final class StalenessMonitor {
                 }
                 searchCount++;
                 Optional<Gateway> found = probes.get()
-                        .filter(_ -> !isOnlySlow(current, gateway))
+                        .filter(unused -> !isOnlySlow(current, gateway))
                         .flatMap(probe -> findFreshGateway(gateway, probe));
                 if (found.isPresent()) {
                     // When a whole cluster recovers, the probe's answer arrives before this stream's next frame.

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** The {@code writer_id}, the update numbers and the send times by which partitions recognize a retry. Thread-safe. */
@@ -15,7 +15,7 @@ final class UpdateNumbers {
     private record AbandonedUpdate(long number, long firstSentAtMs) {}
 
     private final long writerId = new SecureRandom().nextLong();
-    private final SequencedSet<Long> pendingNumbers = new LinkedHashSet<>();
+    private final Set<Long> pendingNumbers = new LinkedHashSet<>();
 
     /** By truck, its last numbered update that failed but may still apply, until a later one is acknowledged. */
     private final Map<String, AbandonedUpdate> abandonedUpdates = new HashMap<>();
@@ -59,7 +59,7 @@ final class UpdateNumbers {
 
     /** No update of the truck up to {@code number} can apply any more. */
     synchronized void recordAcknowledged(String truckId, long number) {
-        abandonedUpdates.computeIfPresent(truckId, (_, abandoned) -> abandoned.number() > number ? abandoned : null);
+        abandonedUpdates.computeIfPresent(truckId, (key, abandoned) -> abandoned.number() > number ? abandoned : null);
     }
 
     /** Returns the cluster's time, or 0 before a result has reported it. A partition refuses 0, and reports the time. */
@@ -82,6 +82,9 @@ final class UpdateNumbers {
     synchronized UpdateRequest.Builder createRequest() {
         return UpdateRequest.newBuilder()
                 .setWriterId(writerId)
-                .setFirstPendingNumber(pendingNumbers.isEmpty() ? nextNumber : pendingNumbers.getFirst());
+                .setFirstPendingNumber(
+                        pendingNumbers.isEmpty()
+                                ? nextNumber
+                                : pendingNumbers.iterator().next());
     }
 }

@@ -35,7 +35,10 @@ public final class UpdateWriter implements AutoCloseable {
     public static final String REFUSED_RETRY_PREFIX = "an earlier attempt may have been applied; the last failed with ";
 
     private static final int MAX_BATCH_UPDATES = 5_000;
-    private static final int MAX_BATCH_BYTES = 1 << 20;
+
+    /** With each update's number and framing, a request stays below nginx's default limit of 1 MiB. */
+    private static final int MAX_BATCH_BYTES = (1 << 20) - 32 * MAX_BATCH_UPDATES;
+
     private static final int MAX_BATCHES_IN_FLIGHT = 256;
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 16;
     private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -90,7 +93,9 @@ public final class UpdateWriter implements AutoCloseable {
         this.closeHandler = closeHandler;
         capacity = new Semaphore(options.maxPendingUpdates);
         window = new SendWindow(options.attemptTimeout.toNanos() / 2, System.nanoTime());
-        Thread.ofPlatform().daemon().name("skyline-update-writer").start(this::runSender);
+        Thread sender = new Thread(this::runSender, "skyline-update-writer");
+        sender.setDaemon(true);
+        sender.start();
     }
 
     /**
@@ -178,7 +183,7 @@ public final class UpdateWriter implements AutoCloseable {
                     List<BatchEntry> batch = takeBatch();
                     inFlightBatchCount++;
                     nextBatchNanos = nowNanos + options.batchInterval.toNanos();
-                    Thread.startVirtualThread(() -> sendBatch(batch));
+                    Threads.startThread(() -> sendBatch(batch));
                 }
             }
         } catch (InterruptedException e) {
@@ -214,7 +219,7 @@ public final class UpdateWriter implements AutoCloseable {
             }
             if (!expired.isEmpty()) {
                 inFlightBatchCount++;
-                Thread.startVirtualThread(() -> completeExpiredBatch(expired, nowNanos));
+                Threads.startThread(() -> completeExpiredBatch(expired, nowNanos));
             }
         }
         return readyQueues.isEmpty() ? Long.MAX_VALUE : nextExpiryNanos - nowNanos;
@@ -271,8 +276,8 @@ public final class UpdateWriter implements AutoCloseable {
                 batch.stream().mapToInt(entry -> entry.queue.timeoutCount).max().orElse(0);
         long sentNanos = System.nanoTime();
         List<UpdateResult> results = sendUpdates(updates, timeoutCount);
-        boolean refused = results.getFirst().getError().getCode().equals(Status.Code.RESOURCE_EXHAUSTED.name());
-        boolean timedOut = results.getFirst().getError().getCode().equals(Status.Code.DEADLINE_EXCEEDED.name());
+        boolean refused = results.get(0).getError().getCode().equals(Status.Code.RESOURCE_EXHAUSTED.name());
+        boolean timedOut = results.get(0).getError().getCode().equals(Status.Code.DEADLINE_EXCEEDED.name());
         long nowNanos = System.nanoTime();
         int offset = 0;
         for (BatchEntry entry : batch) {
@@ -308,7 +313,7 @@ public final class UpdateWriter implements AutoCloseable {
                 .min()
                 .orElseThrow();
         long initialNanos = Math.min(options.attemptTimeout.toNanos(), options.timeout.toNanos());
-        return Math.clamp(
+        return Longs.constrainToRange(
                 remainingNanos,
                 initialNanos,
                 LongMath.saturatedMultiply(initialNanos, 1L << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLING_COUNT)));
@@ -368,7 +373,7 @@ public final class UpdateWriter implements AutoCloseable {
             for (BatchEntry entry : batch) {
                 TruckQueue queue = entry.queue;
                 if (!entry.updates.isEmpty()) {
-                    entry.updates.reversed().forEach(queue.updates::addFirst);
+                    entry.updates.descendingIterator().forEachRemaining(queue.updates::addFirst);
                     queue.retryAtNanos = nowNanos + RetryPolicy.computeBackoffNanos(++queue.failureCount);
                     backoffQueues.add(queue);
                 } else if (queue.updates.isEmpty()) {

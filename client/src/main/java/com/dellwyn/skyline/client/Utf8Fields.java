@@ -10,7 +10,7 @@ final class Utf8Fields {
     /** Throws INVALID_ARGUMENT if {@code value} has no UTF-8 form. */
     static void requireEncodable(String field, String value) {
         try {
-            int _ = Utf8.encodedLength(value);
+            int unused = Utf8.encodedLength(value);
         } catch (IllegalArgumentException e) {
             throw Status.INVALID_ARGUMENT
                     .withDescription(field + " has an unpaired surrogate, but must be valid UTF-8")

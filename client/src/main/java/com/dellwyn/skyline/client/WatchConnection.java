@@ -5,6 +5,7 @@ import com.dellwyn.skyline.api.PackedFrame;
 import com.dellwyn.skyline.api.PackedFrames;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.WatchCommand;
+import com.google.common.primitives.Longs;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -183,7 +184,7 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
             if (remainingNanos < 0) {
                 return Status.DEADLINE_EXCEEDED;
             }
-            pollNanos = Math.clamp(remainingNanos, silenceNanos / 16, silenceNanos);
+            pollNanos = Longs.constrainToRange(remainingNanos, silenceNanos / 16, silenceNanos);
         }
     }
 

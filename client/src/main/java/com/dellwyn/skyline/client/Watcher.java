@@ -12,7 +12,7 @@ public final class Watcher implements AutoCloseable {
 
     /** Starts a standing query whose answer the caller polls or awaits. */
     public StandingQuery subscribe(SkylineRequest query) {
-        return subscribe(query, (_, _) -> {});
+        return subscribe(query, (answer, change) -> {});
     }
 
     /** Starts a standing query. The listener can be called before this method returns. */

@@ -8,7 +8,11 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.WatchCommand;
 import com.google.protobuf.Int32Value;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
@@ -34,6 +38,9 @@ class FakeGateway extends SkylineGrpc.SkylineImplBase implements AutoCloseable {
     volatile Supplier<Int32Value> healthHandler = () -> HealthCheck.SERVING;
     volatile Int32Value partitionsHealth = HealthCheck.SERVING;
 
+    /** The header of the latest call. */
+    volatile String authorization;
+
     private final BlockingQueue<WatchCall> watchCalls;
     private final Server server;
 
@@ -53,6 +60,15 @@ class FakeGateway extends SkylineGrpc.SkylineImplBase implements AutoCloseable {
         try {
             server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                     .addService(this)
+                    .intercept(new ServerInterceptor() {
+                        @Override
+                        public <Q, R> ServerCall.Listener<Q> interceptCall(
+                                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                            authorization =
+                                    headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER));
+                            return next.startCall(call, headers);
+                        }
+                    })
                     .addService(ServerServiceDefinition.builder(HealthCheck.METHOD.getServiceName())
                             .addMethod(HealthCheck.METHOD, ServerCalls.asyncUnaryCall((service, responses) -> {
                                 responses.onNext(service.getValue().isEmpty() ? healthHandler.get() : partitionsHealth);

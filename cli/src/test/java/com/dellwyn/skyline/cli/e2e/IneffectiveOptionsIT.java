@@ -39,6 +39,7 @@ final class IneffectiveOptionsIT {
                 "status --ca ca.pem --url URL | --ca has no effect",
                 "import one.jsonl --format jsonl --no-header --columns truck_id=1 --url URL | --no-header has no effect",
                 "credentials --dir absent --add-token a=read --host a.example | only with --renew",
+                "bench --scale 2 merge a.json | --scale has no effect with the command merge",
                 "bench --workload metro --hotspot-size 5 --url URL | --hotspot-size has no effect",
                 "bench --workload metro --role verify --overload one-shots --url URL | --overload has no effect"
             })
