@@ -24,6 +24,16 @@ It now also learns that time from the entries that it applies. A partition witho
 - An update of a new truck whose time is too far ahead leaves a directory entry without a row, as a timed-out update does.
 - One small call per second to each node that shares a partition, instead of six calls per 5 s.
 
+**On real processes** under libfaketime, a client sent 20 trucks per round an update without a time, an older one, a current one and one 400 s ahead.
+
+| clocks | result |
+| --- | --- |
+| One of three off by +240 s, -1 day, or +1 day from its start | All 380 checks had the right order. The slowest request took 59 ms, and the wrong node led nothing afterwards. |
+| One wrong and one node down, or a cluster of two | `UNAVAILABLE` for updates without a time, within 1.5 s. All current times applied, and no future one. |
+| Two of three a day ahead, or the only clock a minute ahead | Current times were superseded until the correction, and applied after it. |
+
+**Throughput.** One pair of runs of `independent` at scale 0.05 on 4 shared vCPUs used 2.65 server cores before and 2.64 after, with a median acknowledgement of 56 and 54 ms. Two other pairs did not finish within their timeout of 100 s in either version, on a busy machine.
+
 **Changed tests.** In `ClusterTimeTest`, the cases with one wrong and one silent node expected the right time. They now expect `UNAVAILABLE` for an update without a time and for a future time, never `INVALID_ARGUMENT` for a current one, and the right time once a majority agrees again.
 After a suspension of all nodes, a current time now applies instead of getting `UNAVAILABLE`. `WrongClockTest.clockThatIsStillAheadBlocksNoUpdate` is the first proof's case; its successor checks the recovery.
 `ClockAgreementTest` and `ClockComparisonTest` are new.
