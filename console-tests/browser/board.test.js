@@ -11,6 +11,7 @@ import {
   waitForText,
   waitUntilEqual,
 } from "../support/browser.js";
+import { Proxy } from "../../clients/javascript/test/proxy.js";
 import { Cluster } from "../support/cluster.js";
 
 const FLEET = Array.from({ length: 60 }, (_, index) => ({
@@ -130,6 +131,7 @@ function defineTests(browserName) {
     await page.goto(cluster.url);
     const otherCard = [MARKUP_NAME, "Live", "T1", "T2", "T3", "Best truck changed, was T0"];
     await waitForCards(page, changedCard, otherCard);
+    await waitForText(page, "#changed-count", /^2 with a new best truck$/);
 
     await page.locator(".best-trucks").getByRole("button", { name: "T57" }).click();
     await waitForCards(page, changedCard.with(-1, "58 trucks, by distance"), otherCard);
@@ -197,6 +199,70 @@ function defineTests(browserName) {
     await page.bringToFront();
     await waitForCards(page, card);
     await waitUntilEqual(() => page.inputValue("#order_by"), "hours_left");
+  });
+
+  test("holds, confirms and releases a truck, also after a reload", async () => {
+    const readTruck = async () => (await (await fetch(`${cluster.url}/v1/trucks/T0`)).json()).truck;
+    await page.locator(".best-trucks").getByRole("button", { name: "T0" }).click();
+    await waitForText(page, "#hold-truck", /^Hold at \$1.000\/mi$/);
+    await page.click("#hold-truck");
+    await waitForText(page, "#holds li", /^T0 at \$1.000\/mi for <b>Steel<\/b> & coHeld for [01]:\d\d\./);
+    await waitForFirstRows(page, "T1", "T2");
+    await page.reload();
+    await page.locator("#holds").getByRole("button", { name: "Confirm" }).click();
+    await waitForText(page, ".hold-status", /^Booked/);
+    await page.getByRole("button", { name: `Remove ${MARKUP_NAME}` }).click();
+    await page.reload();
+    await waitForText(page, ".hold-status", /^Booked/);
+    assert.equal((await readTruck()).held, true);
+
+    page.once("dialog", (dialog) => dialog.accept());
+    await page.locator("#holds").getByRole("button", { name: "Release" }).click();
+    await page.locator("#holds").waitFor({ state: "hidden" });
+    await waitForFirstRows(page, "T0", "T1");
+  });
+
+  test("tells the loser of a race that another dispatcher has the truck", async () => {
+    const otherPage = await browser.newPage({ viewport: VIEWPORT });
+    await otherPage.goto(cluster.nodes[1].url);
+    const pages = [page, otherPage];
+    for (const dispatcher of pages) {
+      await dispatcher.fill("#explain-id", "T30");
+      await dispatcher.press("#explain-id", "Enter");
+      await waitForText(dispatcher, "#explained-id", /^T30$/);
+    }
+    await Promise.all(pages.map((dispatcher) => dispatcher.click("#hold-truck")));
+    const readStatuses = () => Promise.all(pages.map((dispatcher) => dispatcher.textContent(".hold-status")));
+    await waitUntilEqual(
+      async () => (await readStatuses()).map((text) => text?.replace(/\d:\d\d/, "")).sort(),
+      ["Held for .", "Not held: someone else took this truck first. Choose another."],
+    );
+    for (const dispatcher of pages) {
+      await dispatcher
+        .locator("#holds")
+        .getByRole("button", { name: /Release|Dismiss/ })
+        .click();
+      await dispatcher.locator("#holds").waitFor({ state: "hidden" });
+    }
+    await otherPage.close();
+    await waitForCards(page, nearCard, cheapCard);
+  });
+
+  test("keeps a hold whose response is lost, so that it can be released", async (testContext) => {
+    const proxy = await Proxy.start(cluster.url);
+    testContext.after(() => proxy.close());
+    await page.goto(proxy.url);
+    await page.getByRole("gridcell", { name: "T59" }).click();
+    await waitForText(page, "#explained-id", /^T59$/);
+    proxy.delayMs = 5000;
+    await page.click("#hold-truck");
+    await waitUntilEqual(async () => (await (await fetch(`${cluster.url}/v1/trucks/T59`)).json()).truck.held, true);
+    await page.goto(cluster.url);
+    proxy.delayMs = 0;
+    await page.goto(proxy.url);
+    await waitForText(page, ".hold-status", /^The truck may still be held/);
+    await page.locator("#holds").getByRole("button", { name: "Release" }).click();
+    await waitForFirstRows(page, "T59");
   });
 
   test("says on each card that the gateway is lost, and resumes", async () => {

@@ -16,6 +16,7 @@ import {
   projectPosition,
   unprojectPoint,
 } from "../../server/src/main/resources/console/model/geometry.js";
+import { describeHold } from "../../server/src/main/resources/console/model/hold-status.js";
 import { parseLink, parseQuery, splitCoordinates } from "../../server/src/main/resources/console/model/query.js";
 import { createRow } from "../../server/src/main/resources/console/model/rows.js";
 
@@ -136,6 +137,17 @@ test("a link is invalid with one coordinate, a name without a value, or an incom
   ]) {
     assert.deepEqual([...parseQuery(parseLink(fragment)).errorsByName.keys()], expectedNames, fragment);
   }
+});
+
+test("a hold counts down, and cannot be confirmed after its end", () => {
+  const hold = { id: "h", truckId: "T", price: 2, loadName: "", state: /** @type {const} */ ("held"), endMs: 65_500 };
+  assert.deepEqual(describeHold(hold, false, 0), {
+    text: "Held for 1:05.",
+    severity: "warning",
+    actions: ["Confirm", "Release"],
+  });
+  assert.deepEqual(describeHold(hold, false, 65_501).actions, ["Dismiss"]);
+  assert.deepEqual(describeHold({ ...hold, state: "confirming" }, false, 65_501).actions, ["Confirm", "Release"]);
 });
 
 test("two pasted coordinates are split, unless they could be one number", () => {

@@ -9,6 +9,7 @@ import { mountConnectionStatus } from "./view/connection-status.js";
 import { getElement } from "./view/dom.js";
 import { mountEmptyAnswer } from "./view/empty-answer.js";
 import { ExplainPanel } from "./view/explain-panel.js";
+import { HoldList } from "./view/hold-list.js";
 import { LoadBoard } from "./view/load-board.js";
 import { mountPlot } from "./view/plot.js";
 import { QueryForm } from "./view/query-form.js";
@@ -29,6 +30,7 @@ mountPlot(store);
 mountEmptyAnswer(store, gateway);
 mountTokenDialog(store, gateway, () => watch.connect());
 new ExplainPanel(store, gateway);
+new HoldList(store, gateway);
 new MapView(store);
 new AnswerTable(store, form);
 

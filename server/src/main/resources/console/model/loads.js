@@ -1,7 +1,7 @@
 /** @import {Store} from "./store.js" */
 import { parseLink, parseQuery, selectWindow } from "./query.js";
+import { StoredList } from "./stored-list.js";
 
-const STORAGE_KEY = "skyline.loads";
 const MAX_LOAD_COUNT = 50;
 const MAX_NAME_LENGTH = 60;
 
@@ -26,15 +26,14 @@ export function parseLoad({ link }) {
   return { query: selectWindow(query, ranking, BEST_TRUCK_COUNT), ranking };
 }
 
-/** Keeps the store's loads in the browser's local storage, which all tabs of this gateway share. */
-export class LoadList {
-  #store;
-
+/**
+ * Keeps the store's loads.
+ * @extends {StoredList<Load>}
+ */
+export class LoadList extends StoredList {
   /** @param {Store} store */
   constructor(store) {
-    this.#store = store;
-    store.updateState({ loads: readLoads() });
-    addEventListener("storage", () => store.updateState({ loads: readLoads() }));
+    super("skyline.loads", (loads) => store.updateState({ loads }));
   }
 
   /**
@@ -43,12 +42,12 @@ export class LoadList {
    * @param {string} link
    */
   addLoad(name, link) {
-    const loads = readLoads();
+    const loads = this.readItems();
     if (loads.length >= MAX_LOAD_COUNT) {
       throw new RangeError(`The board already has the maximum of ${MAX_LOAD_COUNT} loads.`);
     }
     const id = crypto.getRandomValues(new BigUint64Array(1))[0].toString(36);
-    this.#writeLoads([...loads, { id, name: validateName(name, loads), link }]);
+    this.addItem({ id, name: validateName(name, loads), link });
     return id;
   }
 
@@ -58,33 +57,9 @@ export class LoadList {
    * @param {string} name
    */
   renameLoad(id, name) {
-    const otherLoads = readLoads().filter((load) => load.id !== id);
-    this.updateLoad(id, { name: validateName(name, otherLoads) });
+    const otherLoads = this.readItems().filter((load) => load.id !== id);
+    this.updateItem(id, { name: validateName(name, otherLoads) });
   }
-
-  /**
-   * @param {string} id
-   * @param {Partial<Load>} changes
-   */
-  updateLoad(id, changes) {
-    this.#writeLoads(readLoads().map((load) => (load.id === id ? { ...load, ...changes } : load)));
-  }
-
-  /** @param {string} id */
-  removeLoad(id) {
-    this.#writeLoads(readLoads().filter((load) => load.id !== id));
-  }
-
-  /** @param {Load[]} loads */
-  #writeLoads(loads) {
-    localStorage.setItem(STORAGE_KEY, JSON.stringify(loads));
-    this.#store.updateState({ loads });
-  }
-}
-
-/** @returns {Load[]} */
-function readLoads() {
-  return JSON.parse(localStorage.getItem(STORAGE_KEY) ?? "[]");
 }
 
 /**

@@ -1,4 +1,5 @@
 /** @import {Query} from "../skyline-client/index.js" */
+/** @import {Hold} from "../api/holds.js" */
 /** @import {Answer} from "./answer.js" */
 /** @import {NumericColumn} from "./columns.js" */
 /** @import {Load} from "./loads.js" */
@@ -19,6 +20,7 @@ import { DEFAULT_QUERY, DEFAULT_RANKING } from "./query.js";
  * @property {Load[]} loads
  * @property {string | null} selectedLoadId The load that the form edits, unless it has been removed.
  * @property {Map<string, Answer>} answersByLoadId It is mutated in place.
+ * @property {Hold[]} holds
  * @property {NumericColumn} colorColumn
  * @property {string | null} selectedId
  * @property {{truck: Row, rivals: Row[]} | null} explained The latest explanation of the selected truck.
@@ -46,6 +48,7 @@ export class Store {
       loads: [],
       selectedLoadId: null,
       answersByLoadId: new Map(),
+      holds: [],
       colorColumn: RATING,
       selectedId: null,
       explained: null,

@@ -59,6 +59,8 @@ export class LoadBoard {
         const parameters = new URLSearchParams(state.link);
         parameters.set("limit", String(state.query.limit ?? DEFAULT_LIMIT));
         this.#selectLoad(this.#loads.addLoad(this.#nameInput.value, String(parameters)));
+        this.#render();
+        getElement("loads", HTMLElement).lastElementChild?.scrollIntoView({ block: "nearest" });
       }
       this.#nameInput.value = "";
       setText(message, "");
@@ -76,7 +78,7 @@ export class LoadBoard {
     const store = this.#store;
     const bestId = this.#cardsById.get(id)?.bestId;
     if (bestId !== undefined) {
-      this.#loads.updateLoad(id, { seenBestId: bestId });
+      this.#loads.updateItem(id, { seenBestId: bestId });
     }
     const load = store.state.loads.find((candidate) => candidate.id === id);
     if (load && id !== store.state.selectedLoadId) {
@@ -98,7 +100,7 @@ export class LoadBoard {
       this.#form.navigation.replaceEntry();
     } else if (load && load.link !== link && !formError) {
       const keepsBest = isSameQuery(parseLoad(load).query, parseLoad({ ...load, link }).query);
-      this.#loads.updateLoad(load.id, { link, seenBestId: keepsBest ? load.seenBestId : undefined });
+      this.#loads.updateItem(load.id, { link, seenBestId: keepsBest ? load.seenBestId : undefined });
     }
     this.#syncedLink = formError ? "" : this.#store.state.link;
   }
@@ -115,9 +117,14 @@ export class LoadBoard {
       const card = this.#cardsById.get(load.id) ?? this.#addCard(load);
       card.render(load, answersByLoadId.get(load.id) ?? createEmptyAnswer(), load.id === selectedLoadId);
       if (load.seenBestId === undefined && card.bestId !== undefined) {
-        this.#loads.updateLoad(load.id, { seenBestId: card.bestId });
+        this.#loads.updateItem(load.id, { seenBestId: card.bestId });
       }
     }
+    // A marked card may be scrolled out of view.
+    const changedCount = [...this.#cardsById.values()].filter((card) => card.hasNewBest).length;
+    const changedBadge = getElement("changed-count", HTMLElement);
+    changedBadge.hidden = changedCount === 0;
+    setText(changedBadge, `${changedCount} with a new best truck`);
     const selectedLoad = this.#findSelectedLoad();
     getElement("rename-load", HTMLElement).hidden = !selectedLoad;
     getElement("loads", HTMLElement).hidden = loads.length === 0;
@@ -133,7 +140,7 @@ export class LoadBoard {
   #addCard({ id }) {
     const card = new LoadCard(
       (truckId) => this.#selectLoad(id, truckId),
-      () => this.#loads.removeLoad(id),
+      () => this.#loads.removeItem(id),
     );
     this.#cardsById.set(id, card);
     getElement("loads", HTMLElement).append(card.element);

@@ -11,6 +11,7 @@ import { createElement, setText } from "./dom.js";
 export class LoadCard {
   /** @type {string | null | undefined} The best truck of a live answer: null if that is empty, and undefined without one. */
   bestId;
+  hasNewBest = false;
 
   #name = createElement("button", { type: "button", class: "load-name" });
   #badge = createElement("span", { class: "badge" });
@@ -69,14 +70,14 @@ export class LoadCard {
     this.#truckButtons.forEach((button, index) => renderTruck(button, rows.at(index)));
 
     const { answeredQuery, totalCount, error } = answer;
-    const hasNewBest =
+    this.hasNewBest =
       answeredQuery !== null && load.seenBestId !== undefined && load.seenBestId !== (rows.at(0)?.id ?? null);
     const criterion = getRankColumn(ranking).title.replace(/ \(.*/, "").toLowerCase();
     const summary = answeredQuery ? `${formatTruckCount(totalCount)}, by ${criterion}` : (error?.message ?? "");
     const change = `Best truck changed${load.seenBestId === null ? "" : `, was ${load.seenBestId}`}`;
-    this.element.classList.toggle("changed", hasNewBest);
-    setText(this.#note, hasNewBest ? change : summary);
-    this.#note.title = hasNewBest ? `${change}. Click to acknowledge.` : summary;
+    this.element.classList.toggle("changed", this.hasNewBest);
+    setText(this.#note, this.hasNewBest ? change : summary);
+    this.#note.title = this.hasNewBest ? `${change}. Click to acknowledge.` : summary;
   }
 }
 
