@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.engine.index;
 
 import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -65,6 +67,11 @@ public final class TruckTable {
         long first = rows[slot * ROW_SIZE + 1];
         long second = rows[slot * ROW_SIZE + 2];
         return new Ball(getLow(first), getLow(first >>> 32), getLow(second), getLow(second >>> 32));
+    }
+
+    /** Prepares reads of the criteria and the balls of a group of {@code slots}, from {@code position} on. */
+    public void prefetchRows(Prefetcher prefetcher, IntArrayList slots, int position) {
+        prefetcher.prefetchRows(rows, ROW_SIZE, slots, position);
     }
 
     /** Returns the last word of a row, so that reading it brings the rest of the row into the cache. */

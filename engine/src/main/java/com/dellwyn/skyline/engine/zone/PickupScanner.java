@@ -130,11 +130,15 @@ final class PickupScanner {
         selectChangingSlots(null, parameters);
         TruckTable table = fleet.getTrucks();
         int evaluatedCount = 0;
+        selectOwners(slots);
         for (int position = 0; position < slots.size(); position++) {
+            if (position % Prefetcher.GROUP_SIZE == 0) {
+                table.prefetchRows(prefetcher, slots, position);
+            }
             int part = slots.getInt(position);
             int ordinal = verdicts.getInt(2 * position + 1);
             if (query.isPlain && Verdict.fromOrdinal(ordinal) == Verdict.CERTAIN) {
-                visitor.visitOwner(parts.getOwner(part), table.getCriteria(part), table.getBall(part), 1);
+                visitor.visitOwner(selectedOwners.getInt(position), table.getCriteria(part), table.getBall(part), 1);
             } else {
                 slots.set(evaluatedCount, part);
                 verdicts.set(evaluatedCount++, ordinal);
