@@ -11,6 +11,8 @@
  * @property {number} hours_left
  * @property {(Position & {weight: number})[]} fixes
  * @property {string} [equipment]
+ * @property {string} [carrier_id]
+ * @property {string[]} [tags]
  * @property {boolean} available
  * @property {boolean} expired
  * @property {boolean} [held]
@@ -24,6 +26,8 @@
  * @property {number} [hours_left]
  * @property {(Position & {weight?: number, accuracy_meters?: number})[]} [fixes]
  * @property {string} [equipment]
+ * @property {string} [carrier_id]
+ * @property {string[]} [tags]
  * @property {boolean} [available]
  * @property {number} [observed_at_ms]
  * @property {boolean} [remove]

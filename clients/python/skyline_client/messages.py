@@ -20,6 +20,8 @@ class Truck(TypedDict):
     hours_left: float
     fixes: list[Fix]
     equipment: NotRequired[str]
+    carrier_id: NotRequired[str]
+    tags: NotRequired[list[str]]
     available: bool
     expired: bool
     held: NotRequired[bool]
@@ -32,6 +34,8 @@ class Update(TypedDict, total=False):
     hours_left: float
     fixes: list[Fix]
     equipment: str
+    carrier_id: str
+    tags: list[str]
     available: bool
     observed_at_ms: int
     remove: bool

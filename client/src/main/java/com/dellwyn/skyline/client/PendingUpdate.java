@@ -144,6 +144,8 @@ final class PendingUpdate {
         try {
             Utf8Fields.requireEncodable("truck_id", update.getTruckId());
             Utf8Fields.requireEncodable("equipment", update.getEquipment());
+            Utf8Fields.requireEncodable("carrier_id", update.getCarrierId());
+            update.getTags().getNamesList().forEach(tag -> Utf8Fields.requireEncodable("tags", tag));
             return null;
         } catch (StatusRuntimeException e) {
             return Failures.toError(e.getStatus());

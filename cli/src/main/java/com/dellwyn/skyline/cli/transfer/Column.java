@@ -20,6 +20,8 @@ enum Column {
     RATING("", "stars score"),
     HOURS_LEFT("hours", "hrs hos"),
     EQUIPMENT("", "trailer"),
+    CARRIER_ID("", ""),
+    TAGS("", ""),
     LAT("latitude", ""),
     LON("longitude lng long", ""),
     LAT_HEMISPHERE("ns northsouth latdir latref latitudedirection latitudehemisphere latituderef gpslatituderef", ""),
@@ -82,8 +84,13 @@ enum Column {
         return this == LAT_HEMISPHERE || this == LON_HEMISPHERE || this == VALID;
     }
 
+    /** Returns whether the column changes no criterion, so that a name such as "tag" or "handheld" needs no decision. */
+    boolean isLabel() {
+        return this == CARRIER_ID || this == TAGS || this == HELD;
+    }
+
     boolean isText() {
-        return this == TRUCK_ID || this == EQUIPMENT;
+        return this == TRUCK_ID || this == EQUIPMENT || this == CARRIER_ID || this == TAGS;
     }
 
     /** Returns whether {@code name} has one of this column's names or related words, or is one edit from such a name. */

@@ -144,7 +144,7 @@ public final class ColumnMapping {
         for (Column column : Column.values()) {
             boolean isSupplied =
                     suppliedFields.contains(column.getField()) || (column == Column.TRUCK_ID && truckId != null);
-            if (!isSupplied && !column.isQualifier() && column.isResembledBy(name)) {
+            if (!isSupplied && !column.isQualifier() && !column.isLabel() && column.isResembledBy(name)) {
                 throw new BadValueException(
                         "column %s is unknown, and resembles %s; pass --columns %s=COLUMN to read it, or name it in --ignore-columns"
                                 .formatted(quoteValue(name), column.fieldName, column.fieldName));

@@ -48,10 +48,7 @@ final class CsvRowParser {
             failure = failure == null ? e : failure;
         }
         Update.Builder values = rowParser.getPartialRow();
-        if (values.hasEquipment() && !header.columns().contains(Column.EQUIPMENT)) {
-            // field_times_ms clears no equipment if that column is deleted or ignored.
-            values.clearEquipment();
-        }
+        FieldTimesText.keepFieldsWithoutColumn(values, header.columns());
         return new Result(values, failure, hasExtraCell || !(values.hasObservedAtMs() || hasDistinctTime));
     }
 

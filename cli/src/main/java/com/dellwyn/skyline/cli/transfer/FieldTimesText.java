@@ -5,8 +5,11 @@ import com.dellwyn.skyline.api.Update;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The times of a truck's fields as one CSV cell, such as {@code observed_at=900 fixes=700 full_update=500}. The cell
@@ -16,8 +19,13 @@ final class FieldTimesText {
     private static final String NAME = Column.FIELD_TIMES_MS.fieldName;
     private static final String PREFIX = Column.OBSERVED_AT.fieldName + "=";
 
-    /** The time at which the equipment was cleared. An empty cell alone leaves the equipment as it is. */
-    private static final String CLEARED_EQUIPMENT_KEY = "cleared_equipment";
+    /** Precedes the name of a field that was cleared at the key's time. An empty cell alone leaves the field as it is. */
+    private static final String CLEARED_PREFIX = "cleared_";
+
+    private static final List<FieldDescriptor> CLEARABLE_FIELDS = Stream.of(
+                    Column.EQUIPMENT, Column.CARRIER_ID, Column.TAGS)
+            .map(column -> Update.getDescriptor().findFieldByName(column.fieldName))
+            .toList();
 
     /** Exports of versions 0.4.0 to 0.6.0 have this time, which no rule uses any more. */
     private static final String OBSOLETE_KEY = "lowered";
@@ -30,10 +38,17 @@ final class FieldTimesText {
         }
         FieldTimes.Builder times = truck.getFieldTimesMs().toBuilder();
         var cell = new StringBuilder(PREFIX).append(truck.getObservedAtMs());
-        if (truck.hasEquipment() && truck.getEquipment().isEmpty()) {
-            long clearedAtMs = times.hasEquipment() ? times.getEquipment() : truck.getObservedAtMs();
-            cell.append(' ').append(CLEARED_EQUIPMENT_KEY).append('=').append(clearedAtMs);
-            times.clearEquipment();
+        for (FieldDescriptor field : CLEARABLE_FIELDS) {
+            if (truck.hasField(field) && truck.getField(field).equals(getEmptyValue(field))) {
+                FieldDescriptor timeField = FieldTimes.getDescriptor().findFieldByName(field.getName());
+                Object clearedAtMs = times.hasField(timeField) ? times.getField(timeField) : truck.getObservedAtMs();
+                cell.append(' ')
+                        .append(CLEARED_PREFIX)
+                        .append(field.getName())
+                        .append('=')
+                        .append(clearedAtMs);
+                times.clearField(timeField);
+            }
         }
         times.getAllFields()
                 .forEach((field, timeMs) ->
@@ -50,14 +65,28 @@ final class FieldTimesText {
             FieldTimes.Builder times = FieldTimes.newBuilder();
             for (String assignment : assignments.subList(1, assignments.size())) {
                 List<String> parts = Splitter.on('=').limit(2).splitToList(assignment);
-                boolean clearsEquipment = parts.getFirst().equals(CLEARED_EQUIPMENT_KEY);
-                setTime(times, clearsEquipment ? Column.EQUIPMENT.fieldName : parts.getFirst(), parts.getLast());
-                if (clearsEquipment && !update.hasEquipment()) {
-                    update.setEquipment("");
-                }
+                Optional<FieldDescriptor> cleared = CLEARABLE_FIELDS.stream()
+                        .filter(field -> parts.getFirst().equals(CLEARED_PREFIX + field.getName()))
+                        .findFirst();
+                setTime(times, cleared.map(FieldDescriptor::getName).orElse(parts.getFirst()), parts.getLast());
+                cleared.filter(field -> !update.hasField(field))
+                        .ifPresent(field -> update.setField(field, getEmptyValue(field)));
             }
             update.setFieldTimesMs(times);
         }
+    }
+
+    /** Undoes the clearing of each field whose column is deleted or ignored. */
+    static void keepFieldsWithoutColumn(Update.Builder update, Collection<Column> columns) {
+        for (FieldDescriptor field : CLEARABLE_FIELDS) {
+            if (update.hasFieldTimesMs() && !columns.contains(Column.findByName(field.getName()))) {
+                update.clearField(field);
+            }
+        }
+    }
+
+    private static Object getEmptyValue(FieldDescriptor field) {
+        return Update.getDefaultInstance().getField(field);
     }
 
     /** Drops the times of fields whose column or cell was deleted from an export. */

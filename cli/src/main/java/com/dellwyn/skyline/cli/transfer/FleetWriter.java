@@ -15,7 +15,7 @@ import org.apache.commons.csv.CSVFormat;
 /** Writes the updates of an export. {@link FleetReader} reads them back; CSV lacks the absent trucks. */
 final class FleetWriter {
     private static final String CSV_HEADER =
-            "truck_id,price_per_mile,rating,hours_left,equipment,observed_at,lat,lon,weight,available,expired,field_times_ms,held\n";
+            "truck_id,price_per_mile,rating,hours_left,equipment,observed_at,lat,lon,weight,available,expired,field_times_ms,held,carrier_id,tags\n";
 
     private final FileFormat format;
     private final OutputStream output;
@@ -49,9 +49,12 @@ final class FleetWriter {
         appendTextCell(prefix, truck.getEquipment());
         // A spreadsheet would round 13 digits of epoch milliseconds; it keeps RFC 3339 as text.
         prefix.append(',').append(Instant.ofEpochMilli(truck.getObservedAtMs())).append(',');
-        String suffix =
-                "," + (truck.hasAvailable() ? truck.getAvailable() : "") + (truck.getExpired() ? ",true," : ",,")
-                        + FieldTimesText.formatCell(truck) + (truck.getHeld() ? ",true\n" : ",\n");
+        var suffix = new StringBuilder(",");
+        suffix.append(truck.hasAvailable() ? truck.getAvailable() : "").append(truck.getExpired() ? ",true," : ",,");
+        suffix.append(FieldTimesText.formatCell(truck)).append(truck.getHeld() ? ",true," : ",,");
+        appendTextCell(suffix, truck.getCarrierId());
+        appendTextCell(suffix.append(','), TagsText.formatCell(truck.getTags().getNamesList()));
+        suffix.append('\n');
         for (Fix fix : truck.getFixesList()) {
             text.append(prefix).append(fix.getLat());
             text.append(',').append(fix.getLon());

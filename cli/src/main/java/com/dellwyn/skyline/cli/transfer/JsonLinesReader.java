@@ -161,6 +161,10 @@ final class JsonLinesReader {
         if (!seenFields.add(column.getField())) {
             throw new BadValueException(column.fieldName + " is given twice");
         }
+        if (column == Column.TAGS && parser.currentToken() == JsonToken.START_ARRAY) {
+            rowParser.getPartialRow().setTags(TagsText.readArray(parser));
+            return;
+        }
         boolean isText = column.isText();
         String text = isText ? parser.getText() : SpreadsheetText.trimCell(parser.getText());
         boolean isMisplacedBoolean = parser.currentToken().isBoolean() && !BOOLEAN_COLUMNS.contains(column);

@@ -2,10 +2,12 @@ package com.dellwyn.skyline.cli.transfer;
 
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.api.NameList;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateOrBuilder;
 import com.dellwyn.skyline.server.model.Equipment;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The CSV rows of one truck at one time, which form one update. It is compact, because a whole file is held. */
@@ -41,6 +43,8 @@ final class RowGroup {
     private double rating = Double.NaN;
     private double hoursLeft = Double.NaN;
     private @Nullable String equipment;
+    private @Nullable String carrierId;
+    private @Nullable NameList tags;
     private @Nullable Boolean available;
     private @Nullable FieldTimes fieldTimes;
     private boolean expired;
@@ -71,11 +75,15 @@ final class RowGroup {
                 throw createConflict(Column.EQUIPMENT, equipment, row.getEquipment());
             }
         }
+        if (row.hasCarrierId()) {
+            carrierId =
+                    mergeValue(Column.CARRIER_ID, carrierId, row.getCarrierId().intern(), String::valueOf);
+        }
+        if (row.hasTags()) {
+            tags = mergeValue(Column.TAGS, tags, row.getTags(), list -> TagsText.formatCell(list.getNamesList()));
+        }
         if (row.hasAvailable()) {
-            if (available != null && available != row.getAvailable()) {
-                throw createConflict(Column.AVAILABLE, available.toString(), String.valueOf(row.getAvailable()));
-            }
-            available = row.getAvailable();
+            available = mergeValue(Column.AVAILABLE, available, row.getAvailable(), String::valueOf);
         }
         if (row.hasFieldTimesMs()) {
             fieldTimes = row.getFieldTimesMs();
@@ -103,6 +111,12 @@ final class RowGroup {
         }
         if (equipment != null) {
             update.setEquipment(equipment);
+        }
+        if (carrierId != null) {
+            update.setCarrierId(carrierId);
+        }
+        if (tags != null) {
+            update.setTags(tags);
         }
         if (available != null) {
             update.setAvailable(available);
@@ -154,6 +168,14 @@ final class RowGroup {
         fixValues[fixValueCount++] = fix.getLon();
         fixValues[fixValueCount++] = weight;
         fixValues[fixValueCount++] = accuracyMeters;
+    }
+
+    private <T> T mergeValue(Column column, @Nullable T earlier, T value, Function<T, String> formatter)
+            throws BadValueException {
+        if (earlier != null && !earlier.equals(value)) {
+            throw createConflict(column, formatter.apply(earlier), formatter.apply(value));
+        }
+        return value;
     }
 
     private double mergeNumber(Column column, double earlier, double value) throws BadValueException {

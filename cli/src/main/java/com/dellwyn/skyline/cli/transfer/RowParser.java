@@ -41,6 +41,8 @@ final class RowParser {
         switch (column) {
             case TRUCK_ID -> update.setTruckId(requireValidText(column, text));
             case EQUIPMENT -> update.setEquipment(requireValidText(column, text));
+            case CARRIER_ID -> update.setCarrierId(requireValidText(column, text));
+            case TAGS -> update.setTags(TagsText.parseCell(requireValidText(column, text)));
             case PRICE_PER_MILE -> update.setPricePerMile(numberParser.parseNumber(column, text));
             case RATING -> update.setRating(numberParser.parseNumber(column, text));
             case HOURS_LEFT -> update.setHoursLeft(numberParser.parseNumber(column, text));
@@ -109,7 +111,7 @@ final class RowParser {
         }
     }
 
-    private static String requireValidText(Column column, String text) throws BadValueException {
+    static String requireValidText(Column column, String text) throws BadValueException {
         if (SURROGATES.matchesAnyOf(text)
                 && text.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
             throw new BadValueException(

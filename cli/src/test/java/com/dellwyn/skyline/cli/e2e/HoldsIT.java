@@ -140,7 +140,7 @@ final class HoldsIT {
                     .filteredOn(line -> line.contains(best))
                     .singleElement()
                     .matches(line ->
-                            (line.endsWith(",true") || line.contains("\"held\":true")) && !line.contains(holdId));
+                            (line.endsWith(",true,,") || line.contains("\"held\":true")) && !line.contains(holdId));
         }
         cluster.startCommand("import", directory.resolve("fleet.csv")).awaitSuccess();
         assertThat(listMembers(cluster.client)).isEmpty();

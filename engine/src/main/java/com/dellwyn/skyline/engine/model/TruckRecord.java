@@ -10,6 +10,9 @@ import java.util.Arrays;
  * <p>Little-endian layout: {@link Criteria} (8 bytes), the time of the fixes (8), the lengths of the id and the
  * equipment and the fix count (1 each), the id, the equipment, then per fix latitude (4), longitude (4) and weight (8).
  * The accessors ignore bytes after the record.
+ *
+ * <p>A record with {@link TruckLabels} has a negative byte instead of the equipment's length. It counts the units of 5 bytes
+ * between the id and the fixes, which hold the equipment's length (1), the equipment and the labels.
  */
 public final class TruckRecord {
     public static final int MAX_FIX_COUNT = 32;
@@ -21,7 +24,11 @@ public final class TruckRecord {
     private static final int EQUIPMENT_LENGTH_OFFSET = 17;
     static final int FIX_BYTES = 16;
 
-    static final int MAX_BYTE_COUNT = ID_OFFSET + 2 * Byte.MAX_VALUE + MAX_FIX_COUNT * FIX_BYTES;
+    /** The longest equipment and labels fit in 128 units. */
+    private static final int LABEL_UNIT_BYTES = 5;
+
+    static final int MAX_BYTE_COUNT =
+            ID_OFFSET + Byte.MAX_VALUE - Byte.MIN_VALUE * LABEL_UNIT_BYTES + MAX_FIX_COUNT * FIX_BYTES;
 
     private TruckRecord() {}
 
@@ -41,6 +48,22 @@ public final class TruckRecord {
         record[FIX_COUNT_OFFSET] = (byte) fixCount;
         System.arraycopy(id, 0, record, ID_OFFSET, id.length);
         System.arraycopy(equipment, 0, record, ID_OFFSET + id.length, equipment.length);
+        return record;
+    }
+
+    /** The same with {@code labels}, which are from {@link TruckLabels#encode} or {@link #copyLabels}. */
+    public static byte[] allocate(
+            byte[] id, byte[] equipment, byte[] labels, long criteria, long fixTimeMs, int fixCount, int trailerBytes) {
+        if (labels.length == 0) {
+            return allocate(id, equipment, criteria, fixTimeMs, fixCount, trailerBytes);
+        }
+        int unitCount = Math.ceilDiv(1 + equipment.length + labels.length, LABEL_UNIT_BYTES);
+        byte[] names = new byte[unitCount * LABEL_UNIT_BYTES];
+        names[0] = (byte) equipment.length;
+        System.arraycopy(equipment, 0, names, 1, equipment.length);
+        System.arraycopy(labels, 0, names, 1 + equipment.length, labels.length);
+        byte[] record = allocate(id, names, criteria, fixTimeMs, fixCount, trailerBytes);
+        record[EQUIPMENT_LENGTH_OFFSET] = (byte) -unitCount;
         return record;
     }
 
@@ -81,9 +104,38 @@ public final class TruckRecord {
         return ID_OFFSET + bytes[offset + ID_LENGTH_OFFSET];
     }
 
-    /** The equipment follows the id. */
+    public static int getEquipmentOffset(byte[] record) {
+        return getIdEnd(record, 0) + (hasLabels(record) ? 1 : 0);
+    }
+
     public static int getEquipmentLength(byte[] record) {
-        return record[EQUIPMENT_LENGTH_OFFSET];
+        return record[hasLabels(record) ? getIdEnd(record, 0) : EQUIPMENT_LENGTH_OFFSET];
+    }
+
+    public static boolean hasLabels(byte[] record) {
+        return record[EQUIPMENT_LENGTH_OFFSET] < 0;
+    }
+
+    /** Throws IllegalArgumentException if the labels are malformed. */
+    public static TruckLabels getLabels(byte[] record) {
+        return hasLabels(record)
+                ? TruckLabels.decode(record, getLabelOffset(record), getFixOffset(record, 0))
+                : TruckLabels.NONE;
+    }
+
+    /** Returns the encoded labels without their padding. It allocates no string. */
+    public static byte[] copyLabels(byte[] record) {
+        int start = getLabelOffset(record);
+        int limit = getFixOffset(record, 0);
+        int end = start;
+        while (end < limit && (end == start || record[end] != 0)) {
+            end += 1 + record[end];
+        }
+        return Arrays.copyOfRange(record, start, end);
+    }
+
+    private static int getLabelOffset(byte[] record) {
+        return getEquipmentOffset(record) + getEquipmentLength(record);
     }
 
     public static String getId(byte[] record) {
@@ -112,7 +164,7 @@ public final class TruckRecord {
 
     /** Returns the equipment, or the empty string if the truck has none. */
     public static String getEquipment(byte[] record) {
-        return new String(record, ID_OFFSET + getIdLength(record), getEquipmentLength(record), StandardCharsets.UTF_8);
+        return new String(record, getEquipmentOffset(record), getEquipmentLength(record), StandardCharsets.UTF_8);
     }
 
     public static int getFixCount(byte[] record) {
@@ -134,6 +186,7 @@ public final class TruckRecord {
 
     /** Returns the offset of the fix with {@code index}. The fixes are contiguous and end the record. */
     public static int getFixOffset(byte[] record, int index) {
-        return ID_OFFSET + record[ID_LENGTH_OFFSET] + record[EQUIPMENT_LENGTH_OFFSET] + index * FIX_BYTES;
+        int length = record[EQUIPMENT_LENGTH_OFFSET];
+        return ID_OFFSET + record[ID_LENGTH_OFFSET] + Math.max(length, -LABEL_UNIT_BYTES * length) + index * FIX_BYTES;
     }
 }

@@ -7,7 +7,9 @@ import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.model.Quantity;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
@@ -29,7 +31,9 @@ public final class MemberEncoder {
         int idLength = TruckRecord.getIdLength(truck);
         int equipmentLength = TruckRecord.getEquipmentLength(truck);
         long fixTimeMs = TruckRecord.getFixTimeMs(truck);
+        ByteString labels = encodeLabels(truck);
         int truckByteCount = computeFieldBytes(idLength)
+                + labels.size()
                 + Criteria.COUNT * DOUBLE_FIELD_BYTES
                 + CodedOutputStream.computeBoolSize(Truck.AVAILABLE_FIELD_NUMBER, true)
                 + TruckRecord.getFixCount(truck) * computeFieldBytes(FIX_BYTES)
@@ -45,6 +49,7 @@ public final class MemberEncoder {
             output.writeDouble(Member.PROBABILITY_FIELD_NUMBER, probability);
             startMessage(output, Member.TRUCK_FIELD_NUMBER, truckByteCount);
             writeTruck(output, truck);
+            output.writeRawBytes(labels);
             output.writeDouble(
                     Member.EXPECTED_DISTANCE_MILES_FIELD_NUMBER, Candidate.computeExpectedMiles(truck, pickup));
             output.writeInt64(Member.FIXES_OBSERVED_AT_MS_FIELD_NUMBER, fixTimeMs);
@@ -53,6 +58,16 @@ public final class MemberEncoder {
         }
         output.checkNoSpaceLeft();
         return member;
+    }
+
+    /** Returns the last fields of a {@link Truck}. */
+    private static ByteString encodeLabels(byte[] truck) {
+        if (!TruckRecord.hasLabels(truck)) {
+            return ByteString.EMPTY;
+        }
+        Truck.Builder labels = Truck.newBuilder();
+        Messages.addLabels(truck, labels);
+        return labels.build().toByteString();
     }
 
     private static void writeTruck(CodedOutputStream output, byte[] truck) throws IOException {
@@ -71,7 +86,7 @@ public final class MemberEncoder {
         int equipmentLength = TruckRecord.getEquipmentLength(truck);
         if (equipmentLength > 0) {
             output.writeByteArray(
-                    Truck.EQUIPMENT_FIELD_NUMBER, truck, TruckRecord.ID_OFFSET + idLength, equipmentLength);
+                    Truck.EQUIPMENT_FIELD_NUMBER, truck, TruckRecord.getEquipmentOffset(truck), equipmentLength);
         }
         output.writeBool(Truck.AVAILABLE_FIELD_NUMBER, true);
     }

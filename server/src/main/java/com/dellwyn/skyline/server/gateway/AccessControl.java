@@ -116,8 +116,8 @@ final class AccessControl {
         context.setAttr(CALLER, caller);
         return caller.allows(scope)
                 ? Status.OK
-                : Status.PERMISSION_DENIED.withDescription(
-                        "the token has the scopes %s, but this call requires %s".formatted(caller.scopes(), scope));
+                : Status.PERMISSION_DENIED.withDescription("the token has the scopes %s, but this call requires %s"
+                        .formatted(caller.scopes(), scope == Scope.CARRIER ? "write or carrier" : scope));
     }
 
     private Caller verifyToken(String token) {

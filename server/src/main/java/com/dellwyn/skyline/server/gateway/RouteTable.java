@@ -30,7 +30,8 @@ final class RouteTable {
     private static final Map<String, Rule> RULES_BY_PATTERN = new HashMap<>();
 
     static {
-        addCall(Scope.WRITE, "ApplyUpdates", "/v1/updates");
+        // UpdateBatch restricts a caller without the scope write.
+        addCall(Scope.CARRIER, "ApplyUpdates", "/v1/updates");
         addCall(Scope.HOLD, "HoldTruck", "/v1/holds");
         addCall(Scope.HOLD, "ReleaseHold", "/v1/holds/release");
         addCall(Scope.QUERY, "GetTruck", "/v1/trucks/*");

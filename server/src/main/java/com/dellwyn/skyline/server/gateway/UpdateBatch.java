@@ -10,6 +10,8 @@ import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
+import com.dellwyn.skyline.server.security.Caller;
+import com.dellwyn.skyline.server.security.Scope;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
@@ -24,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 /** The updates of one request. An update that cannot be decoded gets its error here, and does not fail the others. */
 final class UpdateBatch {
     private static final int HEAP_BYTES_PER_UPDATE = 256;
-    private static final int HEAP_BYTES_PER_FIX = 64;
+    private static final int HEAP_BYTES_PER_LIST_ENTRY = 64;
 
     private final UpdateRequest.Builder decoded;
     private final SortedMap<Integer, UpdateResult> errorsByIndex = new TreeMap<>();
@@ -54,6 +56,7 @@ final class UpdateBatch {
                 UnknownFields.requireNoneAtTopLevel(update);
                 update.getFixesList().forEach(UnknownFields::requireNoneAtTopLevel);
                 UnknownFields.requireNoneAtTopLevel(update.getFieldTimesMs());
+                UnknownFields.requireNoneAtTopLevel(update.getTags());
                 batch.decoded.addUpdates(update);
             } catch (StatusRuntimeException e) {
                 batch.addError(index, update.getTruckId(), e);
@@ -65,11 +68,14 @@ final class UpdateBatch {
     CompletableFuture<UpdateResponse> applyTo(
             Fleet fleet, ApiMetrics metrics, RequestAdmission admission, ServiceRequestContext context) {
         UpdateRequest request = decoded.build();
+        Caller caller = AccessControl.getCaller(context);
         UpdateTimer.Attempt attempt = metrics.startAttempt(request);
         return admission
                 .runUpdates(context, request, fleet::guessPartition, admitted -> {
                     attempt.onAdmission();
-                    return fleet.applyUpdates(admitted);
+                    return caller.allows(Scope.WRITE)
+                            ? fleet.applyUpdates(admitted)
+                            : fleet.applyCarrierUpdates(admitted, caller.carrierId());
                 })
                 .whenComplete((response, _) -> attempt.onResponse(response))
                 .thenApply(response -> response.getResultsList().stream().anyMatch(UpdateBatch::isRefused)
@@ -135,12 +141,18 @@ final class UpdateBatch {
             return;
         }
         String truckId = update.path("truck_id").asText("");
-        long textLength =
-                (long) truckId.length() + update.path("equipment").asText("").length();
+        long textLength = (long) truckId.length()
+                + update.path("equipment").asText("").length()
+                + update.path("carrier_id").asText("").length();
+        for (JsonNode tag : update.path("tags")) {
+            textLength += tag.asText("").length();
+        }
         RequestBudget.addDecodedBytes(
                 context,
                 HEAP_BYTES_PER_UPDATE
-                        + (long) HEAP_BYTES_PER_FIX * update.path("fixes").size()
+                        + (long) HEAP_BYTES_PER_LIST_ENTRY
+                                * (update.path("fixes").size()
+                                        + update.path("tags").size())
                         + Character.BYTES * textLength);
         try {
             decoded.addUpdates(decodeUpdate(update));

@@ -1,11 +1,15 @@
 package com.dellwyn.skyline.server.model;
 
+import com.dellwyn.skyline.engine.model.TruckLabels;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Equipment names. "Dry Van", "dry-van" and "dry_van" are the same equipment. */
+/** The names of equipment and of tags. "Dry Van", "dry-van" and "dry_van" are the same equipment. */
 public final class Equipment {
     private static final int MAX_BYTE_COUNT = 32;
 
@@ -18,14 +22,34 @@ public final class Equipment {
 
     /** Returns the stored form of {@code name}, or throws INVALID_ARGUMENT. The empty string means no equipment. */
     public static String normalize(String name) {
+        return normalize("equipment", name);
+    }
+
+    /** Returns the distinct stored forms of {@code tags} in their order, or throws INVALID_ARGUMENT. */
+    public static List<String> normalizeTags(String field, List<String> tags) {
+        if (tags.size() > TruckLabels.MAX_TAG_COUNT) {
+            throw Statuses.createInvalidArgument("%s has %d entries, but must have at most %d"
+                    .formatted(field, tags.size(), TruckLabels.MAX_TAG_COUNT));
+        }
+        Set<String> normalized = new LinkedHashSet<>();
+        for (int index = 0; index < tags.size(); index++) {
+            normalized.add(normalize(field + "[" + index + "]", tags.get(index)));
+            if (normalized.contains("")) {
+                throw Statuses.createInvalidArgument("%s[%d] is empty, but must be a name".formatted(field, index));
+            }
+        }
+        return List.copyOf(normalized);
+    }
+
+    private static String normalize(String field, String name) {
         if (name.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
-            throw Statuses.createInvalidArgument("equipment has an unpaired surrogate, but must be valid UTF-8");
+            throw Statuses.createInvalidArgument(field + " has an unpaired surrogate, but must be valid UTF-8");
         }
         String normalized = toStoredForm(name);
         int byteCount = normalized.getBytes(StandardCharsets.UTF_8).length;
         if (byteCount > MAX_BYTE_COUNT) {
             throw Statuses.createInvalidArgument(
-                    "equipment has %d bytes of UTF-8, but must have at most %d".formatted(byteCount, MAX_BYTE_COUNT));
+                    "%s has %d bytes of UTF-8, but must have at most %d".formatted(field, byteCount, MAX_BYTE_COUNT));
         }
         return normalized;
     }

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckLabels;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.proto.TileBounds;
 
@@ -27,7 +28,19 @@ public final class Messages {
                     .setWeight(TruckRecord.getWeight(record, index)));
         }
         String equipment = TruckRecord.getEquipment(record);
+        addLabels(record, truck);
         return (equipment.isEmpty() ? truck : truck.setEquipment(equipment)).build();
+    }
+
+    /** Sets the carrier and the tags of {@code record}, if it has any. */
+    public static void addLabels(byte[] record, Truck.Builder truck) {
+        TruckLabels labels = TruckRecord.getLabels(record);
+        if (!labels.carrierId().isEmpty()) {
+            truck.setCarrierId(labels.carrierId());
+        }
+        if (!labels.tags().isEmpty()) {
+            truck.getTagsBuilder().addAllNames(labels.tags());
+        }
     }
 
     /** Reverses {@link #toTruck}. The time of the fixes, which the message lacks, is 0. */
@@ -39,9 +52,11 @@ public final class Messages {
         byte[] record = TruckRecord.allocate(
                 truck.getTruckIdBytes().toByteArray(),
                 truck.getEquipmentBytes().toByteArray(),
+                new TruckLabels(truck.getCarrierId(), truck.getTags().getNamesList()).encode(),
                 criteria,
                 0,
-                truck.getFixesCount());
+                truck.getFixesCount(),
+                0);
         for (int index = 0; index < truck.getFixesCount(); index++) {
             Fix fix = truck.getFixes(index);
             TruckRecord.setFix(

@@ -58,6 +58,9 @@ public interface Fleet {
 
     CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request);
 
+    /** Applies only the updates that the scope {@code carrier} allows. The others get PERMISSION_DENIED. */
+    CompletableFuture<UpdateResponse> applyCarrierUpdates(UpdateRequest request, String carrierId);
+
     /** Returns the INVALID_ARGUMENT errors that {@link #applyUpdates} would report, by index. It sends no message. */
     Map<Integer, Status> findInvalidUpdates(UpdateRequest request);
 

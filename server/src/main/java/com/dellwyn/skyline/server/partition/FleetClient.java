@@ -19,6 +19,7 @@ import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.export.ExportPages;
+import com.dellwyn.skyline.server.partition.routing.CarrierUpdates;
 import com.dellwyn.skyline.server.partition.routing.Confirmation;
 import com.dellwyn.skyline.server.partition.routing.FeedReader;
 import com.dellwyn.skyline.server.partition.routing.HoldRequests;
@@ -83,6 +84,12 @@ public final class FleetClient implements Fleet, AutoCloseable {
     @Override
     public CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request) {
         return startWrite(() -> router.applyUpdates(request));
+    }
+
+    @Override
+    public CompletableFuture<UpdateResponse> applyCarrierUpdates(UpdateRequest request, String carrierId) {
+        return startWrite(
+                () -> router.applyUpdates(request, index -> CarrierUpdates.validateUpdate(request, index, carrierId)));
     }
 
     @Override

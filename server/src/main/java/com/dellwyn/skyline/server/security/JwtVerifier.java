@@ -1,7 +1,9 @@
 package com.dellwyn.skyline.server.security;
 
+import com.dellwyn.skyline.engine.model.TruckLabels;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.base.Utf8;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableSet;
@@ -20,6 +22,7 @@ import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.nio.charset.StandardCharsets;
 import java.text.ParseException;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -140,9 +143,21 @@ public final class JwtVerifier implements TokenVerifier {
         if (claims.getExpirationTime() == null) {
             throw createRefusal("exp must be a number");
         }
+        Set<Scope> scopes = parseScopes(claims);
         return new VerifiedToken(
-                new Caller("jwt:" + subject, parseScopes(claims)),
+                new Caller("jwt:" + subject, scopes, scopes.contains(Scope.CARRIER) ? parseCarrierId(claims) : ""),
                 claims.getExpirationTime().toInstant());
+    }
+
+    private static String parseCarrierId(JWTClaimsSet claims) {
+        if (claims.getClaim("carrier_id") instanceof String carrierId
+                && !carrierId.isEmpty()
+                && StandardCharsets.UTF_8.newEncoder().canEncode(carrierId)
+                && Utf8.encodedLength(carrierId) <= TruckLabels.MAX_CARRIER_BYTES) {
+            return carrierId;
+        }
+        throw createRefusal("the scope carrier requires the claim carrier_id, as text of 1 to %d bytes"
+                .formatted(TruckLabels.MAX_CARRIER_BYTES));
     }
 
     /** Ignores the scopes of other applications. Some providers name the claim scp, or write it as a list. */

@@ -2,10 +2,11 @@ package com.dellwyn.skyline.server.security;
 
 import java.util.Locale;
 
-/** A kind of call that a token may allow. Only {@link #ADMIN} includes other scopes. */
+/** A kind of call that a token may allow. {@link #ADMIN} includes all others, and {@link #WRITE} includes {@link #CARRIER}. */
 public enum Scope {
     QUERY,
     HOLD,
+    CARRIER,
     WRITE,
     FEED,
     MONITOR,

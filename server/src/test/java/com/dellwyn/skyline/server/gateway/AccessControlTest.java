@@ -64,7 +64,7 @@ class AccessControlTest {
                 .isEqualTo(1);
         assertThatThrownBy(() -> createStub("r").applyUpdates(UpdateRequest.getDefaultInstance()))
                 .hasMessage(
-                        "PERMISSION_DENIED: the token has the scopes [query, feed, monitor], but this call requires write");
+                        "PERMISSION_DENIED: the token has the scopes [query, feed, monitor], but this call requires write or carrier");
         assertThatThrownBy(() -> createStub("w").drainNode(DrainNodeRequest.getDefaultInstance()))
                 .hasMessageStartingWith("PERMISSION_DENIED");
         assertThat(fixture.admin.drainedNodeIds).containsExactly(1);

@@ -110,6 +110,11 @@ class FakeFleet implements Fleet {
     }
 
     @Override
+    public CompletableFuture<UpdateResponse> applyCarrierUpdates(UpdateRequest request, String carrierId) {
+        return applyUpdates(request);
+    }
+
+    @Override
     public CompletableFuture<HoldResponse> holdTruck(HoldRequest request, Caller caller) {
         return CompletableFuture.completedFuture(
                 HoldResponse.newBuilder().setTruckId(request.getTruckId()).build());

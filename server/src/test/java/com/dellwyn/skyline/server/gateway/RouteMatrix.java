@@ -68,7 +68,9 @@ final class RouteMatrix {
         for (Call call : CALLS) {
             Status.Code expected = Status.Code.UNAUTHENTICATED;
             if (scopes != null) {
-                boolean isAllowed = scopes.contains(call.scope()) || scopes.contains(Scope.ADMIN);
+                boolean isAllowed = scopes.contains(call.scope())
+                        || scopes.contains(Scope.ADMIN)
+                        || (call.scope() == Scope.WRITE && scopes.contains(Scope.CARRIER));
                 expected = isAllowed ? Status.Code.OK : Status.Code.PERMISSION_DENIED;
             }
             if (call.httpRoute() != null) {

@@ -228,6 +228,7 @@ class FleetSimulationTest {
 
     private List<FieldUpdate> createUpdates() {
         return Stream.generate(() -> TestUpdates.createRandomUpdate(random, nowMs))
+                .map(update -> isUpgraded ? TestUpdates.addRandomLabels(update, random) : update)
                 .limit(random.nextInt(1, 4))
                 .toList();
     }

@@ -135,7 +135,7 @@ class HoldTest {
         sendCommand(hold);
         Random random = new Random(1);
         for (int step = 0; step < 300; step++) {
-            applyUpdate(TestUpdates.createRandomUpdate(random, step).toBuilder());
+            applyUpdate(TestUpdates.addRandomLabels(TestUpdates.createRandomUpdate(random, step), random).toBuilder());
         }
         applyUpdate(REMOVAL);
         assertThat(isHeldAfter(Duration.ofDays(9))).isTrue();

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
+import com.dellwyn.skyline.server.proto.partition.TagList;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,7 +82,15 @@ final class ModelTruck {
         long criteria = TruckRecord.getCriteria(row);
         int fixOffset = TruckRecord.getFixOffset(row, 0);
         Map<String, Value> values = findValues();
-        Map<String, Object> expected = new HashMap<>(Map.of("equipment", ByteString.EMPTY, "available", true));
+        Map<String, Object> expected = new HashMap<>(Map.of(
+                "equipment",
+                ByteString.EMPTY,
+                "available",
+                true,
+                "carrier_id",
+                "",
+                "tags",
+                TagList.getDefaultInstance()));
         values.forEach((field, value) -> expected.put(field, value.content()));
         assertThat(Map.<String, Object>of(
                         "price", Criteria.getPrice(criteria),
@@ -89,6 +98,11 @@ final class ModelTruck {
                         "hours", Criteria.getHours(criteria),
                         "fixes", ByteString.copyFrom(row, fixOffset, TruckRecord.getByteCount(row) - fixOffset),
                         "equipment", ByteString.copyFromUtf8(TruckRecord.getEquipment(row)),
+                        "carrier_id", TruckRecord.getLabels(row).carrierId(),
+                        "tags",
+                                TagList.newBuilder()
+                                        .addAllNames(TruckRecord.getLabels(row).tags())
+                                        .build(),
                         "available", (Rows.getFlags(row) & Rows.UNAVAILABLE_FLAG) == 0))
                 .isEqualTo(expected);
         assertThat(TruckRecord.getFixTimeMs(row)).isEqualTo(values.get("fixes").timeMs());

@@ -112,6 +112,21 @@ class PartitionStateTest {
     }
 
     @Test
+    void removalLeavesNoByteOfTheLabels() {
+        FieldUpdate removal = FieldUpdate.newBuilder().setRemove(true).build();
+        partition.createTruck(ID, 0);
+        partition.executeOperation(Operation.newBuilder().setTruckId(ID).addUpdates(removal));
+        int rowBytes = partition.state.getTrucks().getRow(0).length;
+
+        partition.executeOperation(Operation.newBuilder()
+                .setTruckId(ID)
+                .addUpdates(FieldUpdate.newBuilder().setCarrierId("acme"))
+                .addUpdates(removal));
+
+        assertThat(partition.state.getTrucks().getRow(0)).hasSize(rowBytes);
+    }
+
+    @Test
     void newerFormatVersionIsRefused() {
         byte[] entry =
                 createCreations(1, 1).toBuilder().setFormatVersion(8).build().toByteArray();
@@ -126,6 +141,13 @@ class PartitionStateTest {
     @Test
     void corruptedEntryIsRefusedByTheParserOrAppliesWithoutFailure() {
         partition.createTruck(ID, 0);
+        FieldUpdate.Builder labels = FieldUpdate.newBuilder().setCarrierId("acme");
+        labels.getTagsBuilder().addNames("hazmat");
+        FieldUpdate.Builder hold = FieldUpdate.newBuilder();
+        hold.getHoldBuilder().setHoldId(ID).setTtlMs(1);
+        for (FieldUpdate.Builder update : List.of(labels, hold)) {
+            partition.executeOperation(Operation.newBuilder().setTruckId(ID).addUpdates(update));
+        }
         partition.commitCommand(
                 Command.newBuilder().setFreeze(Freeze.newBuilder().setTarget(1).addAllTrucks(partition.listRows())));
         Command adopt = Command.newBuilder()

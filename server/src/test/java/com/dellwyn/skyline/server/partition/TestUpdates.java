@@ -105,6 +105,35 @@ public final class TestUpdates {
                 .build();
     }
 
+    /** Returns {@code update}, often with a carrier or tags of any length, which may be empty or its only fields. */
+    public static FieldUpdate addRandomLabels(FieldUpdate update, Random random) {
+        if (update.getRemove() || random.nextBoolean()) {
+            return update;
+        }
+        FieldUpdate.Builder labelled = update.toBuilder();
+        if (random.nextBoolean()) {
+            labelled.clearPrice()
+                    .clearRating()
+                    .clearHours()
+                    .clearFixes()
+                    .clearEquipment()
+                    .clearAvailable();
+        }
+        int labelMask = random.nextInt(1, 4);
+        if ((labelMask & 1) != 0) {
+            labelled.setCarrierId("c".repeat(random.nextInt(5) * 16));
+        }
+        if ((labelMask & 2) != 0) {
+            int tagCount = random.nextInt(3) * 8;
+            String prefix = "t".repeat(random.nextInt(3) * 15);
+            labelled.getTagsBuilder()
+                    .addAllNames(IntStream.range(0, tagCount)
+                            .mapToObj(index -> prefix + (10 + index))
+                            .toList());
+        }
+        return labelled.build();
+    }
+
     /** Returns a valid update. Its time, if it has one, is close to {@code nowMs}, so that ties are common. */
     public static FieldUpdate createRandomUpdate(Random random, long nowMs) {
         FieldUpdate.Builder update = FieldUpdate.newBuilder();

@@ -224,7 +224,8 @@ class UpdateOrderTest {
 
     /** Their times tie often, and some have none. */
     private static List<FieldUpdate> createUpdates(Random random) {
-        return Stream.generate(() -> TestUpdates.createRandomUpdate(random, NOW_MS))
+        return Stream.generate(
+                        () -> TestUpdates.addRandomLabels(TestUpdates.createRandomUpdate(random, NOW_MS), random))
                 .limit(random.nextInt(1, 7))
                 .toList();
     }

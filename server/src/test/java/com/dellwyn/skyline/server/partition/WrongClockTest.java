@@ -132,6 +132,10 @@ class WrongClockTest {
         for (long leadMs : new long[] {firstLeadMs, secondLeadMs}) {
             applyUpdate(partition, nowMs + leadMs, TRUCK);
             applyUpdate(partition, nowMs + leadMs, REMOVAL);
+            applyUpdate(
+                    partition,
+                    nowMs + leadMs,
+                    FieldUpdate.newBuilder().setCarrierId("wrong").build());
             partition.advanceAge(Duration.ofSeconds(1));
             nowMs += 1_000;
 
@@ -139,6 +143,14 @@ class WrongClockTest {
                             partition, nowMs, TRUCK.toBuilder().setTimeMs(nowMs).build()))
                     .isEqualTo(Outcome.APPLIED);
             assertThat(partition.state.getTrucks().getTruckCount()).isOne();
+            applyUpdate(
+                    partition,
+                    nowMs,
+                    FieldUpdate.newBuilder()
+                            .setCarrierId("right")
+                            .setTimeMs(nowMs)
+                            .build());
+            assertThat(exportRow(partition).getCarrierId()).isEqualTo("right");
         }
     }
 

@@ -27,6 +27,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
 import java.util.Set;
@@ -71,6 +72,17 @@ class JwtVerifierTest {
                         signToken(createClaims().claim("groups", "g".repeat(11_900)))))
                 .map(verifier::verifyToken)
                 .containsOnly(expected);
+    }
+
+    @Test
+    void carrierScopeNeedsTheClaimOfItsCarrier() throws Exception {
+        JWTClaimsSet.Builder claims = createClaims().claim("scope", "carrier");
+
+        assertThat(verifier.verifyToken(signToken(claims.claim("carrier_id", "acme"))))
+                .isEqualTo(new Caller("jwt:alice", Set.of(Scope.CARRIER), "acme"));
+        for (Object carrierId : Arrays.asList(null, "", 7, List.of("acme"), "c".repeat(65))) {
+            assertRefused(signToken(claims.claim("carrier_id", carrierId)), "carrier_id");
+        }
     }
 
     @Test
@@ -177,7 +189,7 @@ class JwtVerifierTest {
                 .audience("skyline")
                 .subject("alice")
                 .expirationTime(Date.from(START.plusSeconds(600)))
-                .claim("scope", "openid query hold carrier ADMIN");
+                .claim("scope", "openid query hold ADMIN");
     }
 
     private static String signToken(JWTClaimsSet.Builder claims) throws JOSEException {

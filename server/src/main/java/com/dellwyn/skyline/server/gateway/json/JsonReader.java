@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.json;
 
+import com.dellwyn.skyline.api.NameList;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
@@ -159,7 +160,13 @@ public final class JsonReader {
         return switch (field.getJavaType()) {
             case MESSAGE -> {
                 Message.Builder child = parent.newBuilderForField(field);
-                mergeObject(node, child, path);
+                // A NameList may also be the object that protobuf's own printers write.
+                if (child instanceof NameList.Builder && !node.isObject()) {
+                    mergeField(
+                            node, child, NameList.getDescriptor().findFieldByNumber(NameList.NAMES_FIELD_NUMBER), path);
+                } else {
+                    mergeObject(node, child, path);
+                }
                 yield child.build();
             }
             case STRING -> {

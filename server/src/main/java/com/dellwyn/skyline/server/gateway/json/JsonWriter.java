@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.gateway.json;
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.NameList;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.api.WatchFrame;
@@ -131,6 +132,7 @@ public final class JsonWriter {
 
     static void writeValue(JsonGenerator json, Object value) throws IOException {
         switch (value) {
+            case NameList list -> writeValue(json, list.getNamesList());
             case Message message -> writeMessage(json, message);
             case List<?> elements -> {
                 json.writeStartArray();

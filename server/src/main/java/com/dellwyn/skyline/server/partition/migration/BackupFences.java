@@ -107,9 +107,9 @@ final class BackupFences {
         long[] loweredMs = FutureTimes.lowerTimes(UpdateRules.getAllTimesMs(update), cutoffMs, floorMs);
         UpdateTimes.Builder times = update.getTimes().toBuilder()
                 .clearFieldMs()
-                .addAllFieldMs(Longs.asList(loweredMs).subList(0, Field.ALL.size()))
-                .setFullUpdateMs(loweredMs[Field.ALL.size()])
-                .setRemovalMs(loweredMs[Field.ALL.size() + 1]);
+                .addAllFieldMs(Longs.asList(loweredMs).subList(0, Field.FIXED.size()))
+                .setFullUpdateMs(loweredMs[Field.FIXED.size()])
+                .setRemovalMs(loweredMs[Field.FIXED.size() + 1]);
         return update.toBuilder().clearRemove().setTimes(times).build();
     }
 }

@@ -84,7 +84,7 @@ final class FormatOne {
     /** Sets what format 1 did not record of a truck. Its newest full update was no later than its oldest required field. */
     private static byte[] completeTrailer(byte[] row) {
         long oldestMs = Long.MAX_VALUE;
-        for (Field field : Field.ALL) {
+        for (Field field : Field.FIXED) {
             oldestMs = field.isIn(Field.REQUIRED_MASK) ? Math.min(oldestMs, Rows.getTimeMs(row, field)) : oldestMs;
         }
         Rows.setFullUpdateTimeMs(row, oldestMs);

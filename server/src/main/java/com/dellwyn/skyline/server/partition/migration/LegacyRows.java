@@ -22,7 +22,7 @@ final class LegacyRows {
     static final int WRONG_TIMES_MARKED_FLAG = 128;
 
     /** The bits that follow those of the fields in {@link #getImportMask}. */
-    static final int FULL_UPDATE_BIT = 1 << Field.ALL.size();
+    static final int FULL_UPDATE_BIT = 1 << Field.FIXED.size();
 
     static final int REMOVAL_BIT = FULL_UPDATE_BIT << 1;
 

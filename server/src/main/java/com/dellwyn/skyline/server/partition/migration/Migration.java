@@ -6,7 +6,6 @@ import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.Snapshots;
 import com.dellwyn.skyline.server.proto.partition.Command;
-import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import java.util.List;
 
@@ -39,8 +38,8 @@ public final class Migration {
                     command.getUpdates().getBatchesList().stream()
                             .flatMap(batch -> batch.getOperationsList().stream())
                             .flatMap(operation -> operation.getUpdatesList().stream())
-                            .noneMatch(FieldUpdate::hasHold),
-                    "log entry of format_version %s has a hold",
+                            .noneMatch(update -> update.hasHold() || update.hasCarrierId() || update.hasTags()),
+                    "log entry of format_version %s has a hold, a carrier or tags",
                     command.getFormatVersion());
             Formats.checkRows(command.getAdopt().getTrucks(), LegacyRows.getTrailerBytes(command.getFormatVersion()));
         }

@@ -67,7 +67,7 @@ final class WrongTimeMarks {
             LegacyRows.setBackupFenceMs(prepared, hasMarkedTimes(update, row) ? loweredMs : loweredMs - 1);
         }
         long[] timesMs = UpdateRules.getAllTimesMs(update);
-        if (Rows.getFullUpdateTimeMs(row) <= Math.max(timesMs[Field.ALL.size()], timesMs[Field.ALL.size() + 1])) {
+        if (Rows.getFullUpdateTimeMs(row) <= Math.max(timesMs[Field.FIXED.size()], timesMs[Field.FIXED.size() + 1])) {
             // The export replaces this full update in any case. While it stays, so do the required fields.
             LegacyRows.setImportMask(prepared, LegacyRows.getImportMask(row) | LegacyRows.FULL_UPDATE_BIT);
         }

@@ -48,11 +48,6 @@ public final class HoldRequests {
                 createCommand(request.getHoldId(), caller).setRelease(true));
     }
 
-    /** Returns whether {@code update} begins or extends a hold, and so registers no truck. */
-    static boolean requiresTruck(FieldUpdate update) {
-        return update.hasHold() && !update.getHold().getRelease();
-    }
-
     static Status describeRefusal(HoldRefusal refusal, String truckId, HoldCommand command) {
         String truck = "truck_id \"%s\"".formatted(truckId);
         String hold = "hold_id \"%s\"".formatted(command.getHoldId().toStringUtf8());

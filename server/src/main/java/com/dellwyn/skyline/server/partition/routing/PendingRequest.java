@@ -113,6 +113,7 @@ final class PendingRequest {
                         index,
                         HoldRequests.describeRefusal(
                                 batch.getHoldRefusalsOrThrow(outcomeIndex), truckIds[index], update.getHold()));
+            case OTHER_CARRIER -> setError(index, CarrierUpdates.describeRefusal(update));
             case NO_MEMORY -> setError(index, NO_MEMORY);
             case FORGOTTEN -> setError(index, FORGOTTEN);
             case SEND_TIME_REFUSED ->

@@ -5,12 +5,14 @@ import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
+import com.dellwyn.skyline.server.proto.partition.HoldRefusal;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,10 +63,20 @@ final class PendingTruck {
         return updates.get(finishedCount);
     }
 
+    /** Returns the error for a truck that no directory knows, unless the next update may register it. */
+    Optional<Status> findAbsenceError() {
+        FieldUpdate update = isFinished() ? FieldUpdate.getDefaultInstance() : getNextUpdate();
+        if (update.hasHold() && !update.getHold().getRelease()) {
+            return Optional.of(
+                    HoldRequests.describeRefusal(HoldRefusal.TRUCK_ABSENT, id.toStringUtf8(), update.getHold()));
+        }
+        return update.hasRequiredCarrierId() ? Optional.of(CarrierUpdates.describeRefusal(update)) : Optional.empty();
+    }
+
     Operation createOperation(ClusterView view, boolean mayRegister) {
         Operation.Builder operation = Operation.newBuilder().setTruckId(id);
         if (isLookup) {
-            return (mayRegister && !HoldRequests.requiresTruck(getNextUpdate())
+            return (mayRegister && findAbsenceError().isEmpty()
                             ? operation.setFirstOwner(selectFirstOwner(view))
                             : operation)
                     .build();

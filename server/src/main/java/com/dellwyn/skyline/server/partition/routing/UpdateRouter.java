@@ -12,7 +12,6 @@ import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
-import com.dellwyn.skyline.server.proto.partition.HoldRefusal;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.proto.partition.Screening;
@@ -30,6 +29,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -346,6 +346,7 @@ public final class UpdateRouter implements AutoCloseable {
                     || outcome == Outcome.SUPERSEDED
                     || outcome == Outcome.FORGOTTEN
                     || outcome == Outcome.HOLD_REFUSED
+                    || outcome == Outcome.OTHER_CARRIER
                     || outcome == Outcome.TIME_AHEAD
                     || outcome == Outcome.CLOCK_UNCONFIRMED
                     || outcome == Outcome.SEND_TIME_REFUSED
@@ -391,11 +392,9 @@ public final class UpdateRouter implements AutoCloseable {
 
     private void onNotRegistered(PendingTruck truck) {
         ClusterLoad load = loads.get();
-        if (!truck.isFinished() && HoldRequests.requiresTruck(truck.getNextUpdate())) {
-            truck.failRemaining(HoldRequests.describeRefusal(
-                    HoldRefusal.TRUCK_ABSENT,
-                    truck.id.toStringUtf8(),
-                    truck.getNextUpdate().getHold()));
+        Optional<Status> absenceError = truck.findAbsenceError();
+        if (absenceError.isPresent()) {
+            truck.failRemaining(absenceError.get());
         } else if (load.hasFullNodeId()) {
             truck.failRemaining(Status.RESOURCE_EXHAUSTED.withDescription(
                     "truck_id %s is new, but node %d has no memory for more trucks; raise its heap_mb, add nodes, or free removed and incomplete trucks with policy.tombstone_retention_seconds"

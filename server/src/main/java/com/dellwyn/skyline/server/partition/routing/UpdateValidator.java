@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.TruckRow;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.model.TruckLabels;
 import com.dellwyn.skyline.server.model.Equipment;
 import com.dellwyn.skyline.server.model.Quantity;
 import com.dellwyn.skyline.server.model.Statuses;
@@ -90,15 +91,17 @@ public final class UpdateValidator {
                 || update.hasHoursLeft()
                 || update.hasEquipment()
                 || update.hasAvailable()
+                || update.hasCarrierId()
+                || update.hasTags()
                 || update.getFixesCount() > 0;
         if (!hasField && !update.getRemove()) {
             throw Statuses.createInvalidArgument(
                     "the update is empty, but must have price_per_mile, rating, hours_left,"
-                            + " 1 to 32 fixes, equipment, available or remove");
+                            + " 1 to 32 fixes, equipment, available, carrier_id, tags or remove");
         }
         if (hasField && update.getRemove() && !update.hasFieldTimesMs()) {
             throw Statuses.createInvalidArgument(
-                    "remove is true, so price_per_mile, rating, hours_left, fixes, equipment and available must be absent");
+                    "remove is true, so price_per_mile, rating, hours_left, fixes, equipment, available, carrier_id and tags must be absent");
         }
         if (update.hasFirstSentAtMs() && !update.hasUpdateNumber()) {
             throw Statuses.createInvalidArgument("update_number is missing, but first_sent_at_ms requires it");
@@ -133,6 +136,17 @@ public final class UpdateValidator {
         }
         if (update.hasAvailable()) {
             stored.setAvailable(update.getAvailable());
+        }
+        if (!update.getCarrierId().isEmpty()) {
+            var _ = validateName("carrier_id", update.getCarrierId(), TruckLabels.MAX_CARRIER_BYTES);
+        }
+        if (update.hasCarrierId()) {
+            stored.setCarrierId(update.getCarrierId());
+        }
+        if (update.hasTags()) {
+            stored.getTagsBuilder()
+                    .addAllNames(
+                            Equipment.normalizeTags("tags", update.getTags().getNamesList()));
         }
         if (update.hasFieldTimesMs()) {
             stored.setTimes(validateFieldTimes(update, UpdateRules.getFieldMask(stored.build())));

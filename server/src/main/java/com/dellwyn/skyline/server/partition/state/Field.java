@@ -13,9 +13,17 @@ public enum Field {
     HOURS_LEFT,
     FIXES,
     EQUIPMENT,
-    AVAILABLE;
+    AVAILABLE,
+    CARRIER_ID,
+    TAGS;
 
     public static final List<Field> ALL = List.of(values());
+
+    /** The fields whose times every row has space for. */
+    public static final List<Field> FIXED = List.copyOf(ALL.subList(0, CARRIER_ID.index));
+
+    /** The others, whose times are in a row's extension. */
+    static final int LABEL_MASK = CARRIER_ID.bit | TAGS.bit;
 
     /** The four fields without which a truck does not exist. */
     public static final int REQUIRED_MASK = 0b1111;

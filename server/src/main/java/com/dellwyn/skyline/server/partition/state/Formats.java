@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition.state;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckLabels;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
@@ -12,8 +13,10 @@ import com.dellwyn.skyline.server.proto.partition.RestoredRow;
 import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
 
 /** Parses and checks log entries and rows. Every method throws IllegalArgumentException for malformed input. */
 public final class Formats {
@@ -70,7 +73,7 @@ public final class Formats {
             for (FieldUpdate update : operation.getUpdatesList()) {
                 checkRange("time_ms", update.getTimeMs(), 0, Rows.MAX_TIME_MS);
                 if (update.hasTimes()) {
-                    checkTimes(update.getTimes());
+                    checkTimes(update.getTimes(), UpdateRules.getFieldMask(update));
                 }
                 if (update.hasHold()) {
                     checkRange("update count of a hold", operation.getUpdatesCount(), 1, 1);
@@ -78,6 +81,10 @@ public final class Formats {
                 }
                 if (update.hasRestored()) {
                     checkRestoredRow(update);
+                }
+                if (update.hasCarrierId() || update.hasTags()) {
+                    checkLabels(new TruckLabels(
+                            update.getCarrierId(), update.getTags().getNamesList()));
                 }
                 checkRange("price", update.getPrice(), 0, Criteria.MAX_PRICE);
                 checkRange("rating", update.getRating(), 0, Criteria.MAX_RATING);
@@ -102,16 +109,23 @@ public final class Formats {
         checkRange("assigned_after_ms", restored.getAssignedAfterMs(), Rows.NEVER_MS, Rows.MAX_TIME_MS);
     }
 
+    private static void checkLabels(TruckLabels labels) {
+        checkRange("carrier_id length", Utf8.encodedLength(labels.carrierId()), 0, TruckLabels.MAX_CARRIER_BYTES);
+        checkRange("tag count", labels.tags().size(), 0, TruckLabels.MAX_TAG_COUNT);
+        labels.tags().forEach(tag -> checkRange("tag length", Utf8.encodedLength(tag), 1, TruckLabels.MAX_TAG_BYTES));
+    }
+
     private static void checkHold(HoldCommand hold) {
         RowExtensions.checkNames(hold.getHoldId(), hold.getSubject());
         checkRange("ttl_ms", hold.getTtlMs(), 0, Rows.MAX_TIME_MS);
     }
 
-    private static void checkTimes(UpdateTimes times) {
-        checkRange("field_ms count", times.getFieldMsCount(), Field.ALL.size(), Field.ALL.size());
+    private static void checkTimes(UpdateTimes times, int fieldMask) {
+        List<Field> fields = (fieldMask & Field.LABEL_MASK) == 0 ? Field.FIXED : Field.ALL;
+        checkRange("field_ms count", times.getFieldMsCount(), fields.size(), Field.ALL.size());
         checkRange("removal_ms", times.getRemovalMs(), Rows.NEVER_MS, Rows.MAX_TIME_MS);
         checkRange("lowered_ms", times.getLoweredMs(), 0, Rows.MAX_TIME_MS);
-        for (Field field : Field.ALL) {
+        for (Field field : fields) {
             checkRange("field_ms", times.getFieldMs(field.index), 0, Rows.MAX_TIME_MS);
             if (field.isIn(Field.REQUIRED_MASK)) {
                 checkRange("full_update_ms", times.getFullUpdateMs(), Rows.NEVER_MS, times.getFieldMs(field.index));
@@ -121,7 +135,16 @@ public final class Formats {
 
     static void checkTruckRows(RowList rows) {
         checkRows(rows, Rows.TRAILER_BYTES, RowExtensions.MAX_BYTE_COUNT);
-        rows.getRowsList().forEach(row -> RowExtensions.checkExtension(row.toByteArray()));
+        for (ByteString stored : rows.getRowsList()) {
+            byte[] row = stored.toByteArray();
+            checkRange("equipment length", TruckRecord.getEquipmentLength(row), 0, Rows.MAX_EQUIPMENT_BYTES);
+            checkArgument(
+                    TruckRecord.getEquipmentOffset(row) + TruckRecord.getEquipmentLength(row)
+                            <= TruckRecord.getFixOffset(row, 0),
+                    "equipment of a row overlaps its fixes");
+            checkLabels(TruckRecord.getLabels(row));
+            RowExtensions.checkExtension(row);
+        }
     }
 
     public static void checkRows(RowList rows, int trailerBytes) {
@@ -134,9 +157,12 @@ public final class Formats {
             checkRange("row length", row.size(), TruckRecord.ID_OFFSET, Integer.MAX_VALUE);
             byte[] header = row.substring(0, TruckRecord.ID_OFFSET).toByteArray();
             int idLength = TruckRecord.getIdLength(header);
-            int equipmentLength = TruckRecord.getFixOffset(header, 0) - TruckRecord.ID_OFFSET - idLength;
             checkRange("truck_id length", idLength, 1, TruckIds.MAX_BYTE_COUNT);
-            checkRange("equipment length", equipmentLength, 0, Rows.MAX_EQUIPMENT_BYTES);
+            if (TruckRecord.hasLabels(header)) {
+                checkArgument(maxExtensionBytes > 0, "only a truck's row of the current format may have labels");
+            } else {
+                checkRange("equipment length", TruckRecord.getEquipmentLength(header), 0, Rows.MAX_EQUIPMENT_BYTES);
+            }
             checkRange("fix count", TruckRecord.getFixCount(header), 0, TruckRecord.MAX_FIX_COUNT);
             int expectedLength = TruckRecord.getByteCount(header) + trailerBytes;
             checkRange("row length", row.size(), expectedLength, expectedLength + maxExtensionBytes);

@@ -427,7 +427,9 @@ public final class PartitionState {
             if (admission != Outcome.NO_MEMORY
                     && admission != Outcome.SEND_TIME_REFUSED
                     && admission != Outcome.CLOCK_UNCONFIRMED) {
-                admission = ClockRules.admitUpdate(update, command);
+                admission = UpdateRules.isOfOtherCarrier(row, update)
+                        ? Outcome.OTHER_CARRIER
+                        : ClockRules.admitUpdate(update, command);
             }
             if (admission == Outcome.APPLIED) {
                 admission =

@@ -97,6 +97,8 @@ final class RestoredRows {
                     case FIXES -> missing.clearFixes().clearExpired();
                     case EQUIPMENT -> missing.clearEquipment();
                     case AVAILABLE -> missing.clearAvailable();
+                    case CARRIER_ID -> missing.clearCarrierId();
+                    case TAGS -> missing.clearTags();
                 };
             }
         }

@@ -7,26 +7,48 @@ import com.dellwyn.skyline.server.proto.partition.RowExtension;
 import com.dellwyn.skyline.server.proto.partition.StoredHold;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The optional parts of a row, which lie between its record and its trailer. A row without any has no byte there. Otherwise it
- * has one byte of the flags that {@link Rows#getFlags} adds, and then a {@link RowExtension}.
+ * has one byte of flags, the times of its carrier and its tags (6 bytes each) if it has had either, and a {@link RowExtension}.
  */
 public final class RowExtensions {
     public static final int MAX_HOLD_ID_BYTES = 64;
     public static final int MAX_SUBJECT_BYTES = 320;
 
     /** Above the size of every valid extension. */
-    static final int MAX_BYTE_COUNT = 1_200;
+    static final int MAX_BYTE_COUNT = 512;
+
+    private static final int LABEL_TIMES_FLAG = 1;
+    private static final int LABEL_TIMES_BYTES = 2 * Rows.TIME_BYTES;
 
     private RowExtensions() {}
 
+    static boolean hasFlag(byte[] row, int flag) {
+        int recordBytes = TruckRecord.getByteCount(row);
+        return row.length > recordBytes + Rows.TRAILER_BYTES && (row[recordBytes] & flag) != 0;
+    }
+
+    static boolean hasLabelTimes(byte[] row) {
+        return hasFlag(row, LABEL_TIMES_FLAG);
+    }
+
+    static int getTimeOffset(byte[] row, Field label) {
+        return TruckRecord.getByteCount(row) + 1 + (label.index - Field.CARRIER_ID.index) * Rows.TIME_BYTES;
+    }
+
+    /** Returns {@code row}, or a copy that has or lacks the space for the times of labels. New times are never. */
+    static byte[] reserveLabelTimes(byte[] row, boolean isReserved) {
+        return hasLabelTimes(row) == isReserved ? row : buildRow(row, isReserved, getExtension(row));
+    }
+
     /** Throws IllegalArgumentException if the extension is malformed. */
     public static RowExtension getExtension(byte[] row) {
-        int offset = TruckRecord.getByteCount(row) + 1;
+        int offset = TruckRecord.getByteCount(row) + 1 + (hasLabelTimes(row) ? LABEL_TIMES_BYTES : 0);
         int length = row.length - Rows.TRAILER_BYTES - offset;
         try {
             return length < 0
@@ -37,19 +59,24 @@ public final class RowExtensions {
         }
     }
 
-    /** Returns a copy of {@code row} with {@code extension} instead of its own. */
-    static byte[] replaceExtension(byte[] row, RowExtension extension) {
+    /** Returns a copy of {@code row} with another extension. It keeps the times of the labels if both have them. */
+    private static byte[] buildRow(byte[] row, boolean hasTimes, RowExtension extension) {
         int recordBytes = TruckRecord.getByteCount(row);
-        byte[] encoded = extension.toByteArray();
-        byte[] next =
-                Arrays.copyOf(row, recordBytes + (encoded.length == 0 ? 0 : 1 + encoded.length) + Rows.TRAILER_BYTES);
-        if (encoded.length > 0) {
-            next[recordBytes] = (byte) (extension.hasHold() ? Rows.HELD_FLAG : 0);
-            System.arraycopy(encoded, 0, next, recordBytes + 1, encoded.length);
+        int flags = (hasTimes ? LABEL_TIMES_FLAG : 0) | (extension.hasHold() ? Rows.HELD_FLAG : 0);
+        ByteBuffer next = ByteBuffer.allocate(recordBytes
+                + (flags == 0 ? 0 : 1 + (hasTimes ? LABEL_TIMES_BYTES : 0) + extension.getSerializedSize())
+                + Rows.TRAILER_BYTES);
+        next.put(row, 0, recordBytes);
+        if (flags != 0) {
+            next.put((byte) flags);
+            for (int index = 1; hasTimes && index <= LABEL_TIMES_BYTES; index++) {
+                // Every byte of NEVER_MS is -1.
+                next.put(hasLabelTimes(row) ? row[recordBytes + index] : (byte) Rows.NEVER_MS);
+            }
+            next.put(extension.toByteArray());
         }
-        System.arraycopy(
-                row, row.length - Rows.TRAILER_BYTES, next, next.length - Rows.TRAILER_BYTES, Rows.TRAILER_BYTES);
-        return next;
+        return next.put(row, row.length - Rows.TRAILER_BYTES, Rows.TRAILER_BYTES)
+                .array();
     }
 
     /** Returns the hold of {@code row}, or null. */
@@ -60,7 +87,8 @@ public final class RowExtensions {
     /** Returns a copy of {@code row} with {@code hold}, or without any if that is null. */
     static byte[] replaceHold(byte[] row, @Nullable StoredHold hold) {
         RowExtension.Builder extension = getExtension(row).toBuilder();
-        return replaceExtension(row, (hold == null ? extension.clearHold() : extension.setHold(hold)).build());
+        return buildRow(
+                row, hasLabelTimes(row), (hold == null ? extension.clearHold() : extension.setHold(hold)).build());
     }
 
     /** Returns {@code row}, or a copy whose hold has its end changed by {@code conversion}. */
@@ -80,11 +108,16 @@ public final class RowExtensions {
         if (row.length == TruckRecord.getByteCount(row) + Rows.TRAILER_BYTES) {
             return;
         }
+        Formats.checkRange(
+                "row extension length",
+                row.length - TruckRecord.getByteCount(row) - Rows.TRAILER_BYTES,
+                hasLabelTimes(row) ? 1 + LABEL_TIMES_BYTES : 1,
+                MAX_BYTE_COUNT);
         RowExtension extension = getExtension(row);
         checkArgument(
                 extension.getUnknownFields().isEmpty()
                         && extension.getHold().getUnknownFields().isEmpty()
-                        && Arrays.equals(row, replaceExtension(row, extension)),
+                        && Arrays.equals(row, buildRow(row, hasLabelTimes(row), extension)),
                 "row extension is not in its canonical form");
         if (extension.hasHold()) {
             checkNames(extension.getHold().getHoldId(), extension.getHold().getSubject());

@@ -87,6 +87,14 @@ public final class RowMessages {
                 update.setAvailable(truck.getAvailable());
                 yield times::setAvailable;
             }
+            case CARRIER_ID -> {
+                update.setCarrierId(truck.getCarrierId());
+                yield times::setCarrierId;
+            }
+            case TAGS -> {
+                update.setTags(truck.getTags());
+                yield times::setTags;
+            }
         };
     }
 }

@@ -7,7 +7,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.stream.LongStream;
+import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * The rows of a partition, as arrays that are never modified once they are shared. Each starts with a
@@ -15,7 +16,7 @@ import java.util.stream.LongStream;
  *
  * <ul>
  *   <li>A truck, or an absent one, which is removed or incomplete: the record, its {@link RowExtensions} if it has any, then a little-endian trailer. That has
- *       the version (8 bytes), the time of each {@link Field} but the fixes (6 each), the time of the newest full update
+ *       the version (8 bytes), the time of each of {@link Field#FIXED} but the fixes (6 each), the time of the newest full update
  *       (6) and of the newest removal (6), the stored age (6), the position's age (6), the verified time (6), the
  *       send time (6), a zero byte and the flags (1). A field without a value has the time {@link #NEVER_MS}, and is zero or empty.
  *   <li>A pointer: only a record without fixes. The criteria hold the age, and the time of the fixes holds the owner.
@@ -53,7 +54,9 @@ public final class Rows {
     public static final int TRAILER_BYTES = 76;
     public static final byte[] NO_EQUIPMENT = {};
 
-    private static final int TIME_BYTES = 6;
+    static final int TIME_BYTES = 6;
+
+    private static final byte[] NO_LABELS = {};
     private static final int FULL_UPDATE_TIME_INDEX = 5;
     private static final int REMOVAL_TIME_INDEX = 6;
     private static final int STORED_AGE_INDEX = 7;
@@ -79,12 +82,16 @@ public final class Rows {
         return row;
     }
 
-    /** Allocates a row with the id, the times, the extension and the trailer of {@code previous}. The caller must then set the fixes. */
+    /** Allocates a row with the id, the labels, the times, the extension and the trailer of {@code previous}. The caller must then set the fixes. */
     public static byte[] allocateSuccessor(byte[] previous, byte[] equipment, long criteria, int fixCount) {
+        return allocateSuccessor(previous, equipment, copyLabels(previous), criteria, fixCount);
+    }
+
+    static byte[] allocateSuccessor(byte[] previous, byte[] equipment, byte[] labels, long criteria, int fixCount) {
         byte[] id = Arrays.copyOfRange(previous, TruckRecord.ID_OFFSET, TruckRecord.getIdEnd(previous, 0));
         int tailBytes = previous.length - TruckRecord.getByteCount(previous);
-        byte[] row =
-                TruckRecord.allocate(id, equipment, criteria, TruckRecord.getFixTimeMs(previous), fixCount, tailBytes);
+        byte[] row = TruckRecord.allocate(
+                id, equipment, labels, criteria, TruckRecord.getFixTimeMs(previous), fixCount, tailBytes);
         System.arraycopy(previous, previous.length - tailBytes, row, row.length - tailBytes, tailBytes);
         return row;
     }
@@ -112,7 +119,12 @@ public final class Rows {
     }
 
     public static byte[] getEquipment(byte[] row) {
-        return Arrays.copyOfRange(row, TruckRecord.getIdEnd(row, 0), TruckRecord.getFixOffset(row, 0));
+        int offset = TruckRecord.getEquipmentOffset(row);
+        return Arrays.copyOfRange(row, offset, offset + TruckRecord.getEquipmentLength(row));
+    }
+
+    static byte[] copyLabels(byte[] row) {
+        return TruckRecord.hasLabels(row) ? TruckRecord.copyLabels(row) : NO_LABELS;
     }
 
     /** Returns whether the row of {@code length} bytes at {@code offset} of {@code bytes} is a truck. */
@@ -142,8 +154,7 @@ public final class Rows {
     }
 
     public static boolean isHeld(byte[] row) {
-        int recordBytes = TruckRecord.getByteCount(row);
-        return row.length > recordBytes + TRAILER_BYTES && (row[recordBytes] & HELD_FLAG) != 0;
+        return RowExtensions.hasFlag(row, HELD_FLAG);
     }
 
     public static boolean hasFlag(byte[] row, int flag) {
@@ -168,12 +179,20 @@ public final class Rows {
     }
 
     public static long getTimeMs(byte[] row, Field field) {
+        if (field.isIn(Field.LABEL_MASK)) {
+            return RowExtensions.hasLabelTimes(row)
+                    ? readTimeAt(row, RowExtensions.getTimeOffset(row, field))
+                    : NEVER_MS;
+        }
         return field == Field.FIXES ? TruckRecord.getFixTimeMs(row) : readTime(row, getTimeIndex(field));
     }
 
+    /** For a label, {@code row} must have the space from {@link RowExtensions#reserveLabelTimes}. */
     public static void setTimeMs(byte[] row, Field field, long timeMs) {
         if (field == Field.FIXES) {
             TruckRecord.setFixTimeMs(row, timeMs);
+        } else if (field.isIn(Field.LABEL_MASK)) {
+            writeTimeAt(row, RowExtensions.getTimeOffset(row, field), timeMs);
         } else {
             writeTime(row, getTimeIndex(field), timeMs);
         }
@@ -182,7 +201,7 @@ public final class Rows {
     /** Returns the mask of the fields that have a value. */
     public static int getFieldMask(byte[] row) {
         int fieldMask = 0;
-        for (Field field : Field.ALL) {
+        for (Field field : listStoredFields(row)) {
             fieldMask |= getTimeMs(row, field) == NEVER_MS ? 0 : field.bit;
         }
         return fieldMask;
@@ -208,24 +227,40 @@ public final class Rows {
     /** Returns the highest time of any field or removal. */
     public static long getNewestTimeMs(byte[] row) {
         long newestMs = getRemovalTimeMs(row);
-        for (Field field : Field.ALL) {
+        for (Field field : listStoredFields(row)) {
             newestMs = Math.max(newestMs, getTimeMs(row, field));
         }
         return newestMs;
     }
 
-    /** Returns the time of each field, then that of the newest full update, and that of the newest removal. */
+    /** Returns the times of {@link Field#FIXED}, of the newest full update, of the newest removal, and then of any labels. */
     public static long[] getAllTimesMs(byte[] row) {
-        return LongStream.concat(
-                        Field.ALL.stream().mapToLong(field -> getTimeMs(row, field)),
-                        LongStream.of(getFullUpdateTimeMs(row), getRemovalTimeMs(row)))
-                .toArray();
+        return arrangeTimes(
+                listStoredFields(row), field -> getTimeMs(row, field), getFullUpdateTimeMs(row), getRemovalTimeMs(row));
     }
 
     public static void setAllTimesMs(byte[] row, long[] timesMs) {
-        Field.ALL.forEach(field -> setTimeMs(row, field, timesMs[field.index]));
-        setFullUpdateTimeMs(row, timesMs[Field.ALL.size()]);
-        setRemovalTimeMs(row, timesMs[Field.ALL.size() + 1]);
+        listStoredFields(row).forEach(field -> setTimeMs(row, field, timesMs[getArrangedIndex(field)]));
+        setFullUpdateTimeMs(row, timesMs[Field.FIXED.size()]);
+        setRemovalTimeMs(row, timesMs[Field.FIXED.size() + 1]);
+    }
+
+    /** Returns the times in the order of {@link #getAllTimesMs}. {@code fields} is {@link Field#FIXED} or {@link Field#ALL}. */
+    static long[] arrangeTimes(
+            List<Field> fields, ToLongFunction<Field> fieldTimeMs, long fullUpdateMs, long removalMs) {
+        long[] timesMs = new long[fields.size() + 2];
+        fields.forEach(field -> timesMs[getArrangedIndex(field)] = fieldTimeMs.applyAsLong(field));
+        timesMs[Field.FIXED.size()] = fullUpdateMs;
+        timesMs[Field.FIXED.size() + 1] = removalMs;
+        return timesMs;
+    }
+
+    private static int getArrangedIndex(Field field) {
+        return field.isIn(Field.LABEL_MASK) ? field.index + 2 : field.index;
+    }
+
+    private static List<Field> listStoredFields(byte[] row) {
+        return RowExtensions.hasLabelTimes(row) ? Field.ALL : Field.FIXED;
     }
 
     /** Returns the newest time that a client has given the truck. {@link FutureTimes} lowers no time up to it. */
@@ -277,13 +312,20 @@ public final class Rows {
         return field.index < Field.FIXES.index ? field.index : field.index - 1;
     }
 
-    /** Reads the 8 bytes that end with the time, so that the shift extends its sign. */
     private static long readTime(byte[] row, int timeIndex) {
-        return (long) LONG.get(row, getTimeOffset(row, timeIndex) - Character.BYTES) >> Character.SIZE;
+        return readTimeAt(row, getTimeOffset(row, timeIndex));
+    }
+
+    /** Reads the 8 bytes that end with the time, so that the shift extends its sign. */
+    private static long readTimeAt(byte[] row, int offset) {
+        return (long) LONG.get(row, offset - Character.BYTES) >> Character.SIZE;
     }
 
     private static void writeTime(byte[] row, int timeIndex, long timeMs) {
-        int offset = getTimeOffset(row, timeIndex);
+        writeTimeAt(row, getTimeOffset(row, timeIndex), timeMs);
+    }
+
+    private static void writeTimeAt(byte[] row, int offset, long timeMs) {
         INT.set(row, offset, (int) timeMs);
         CHAR.set(row, offset + Integer.BYTES, (char) (timeMs >> Integer.SIZE));
     }

@@ -3,9 +3,11 @@ package com.dellwyn.skyline.server.partition.state;
 import static com.dellwyn.skyline.server.partition.state.Rows.NEVER_MS;
 
 import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckLabels;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.proto.partition.Absence;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import java.util.List;
 
 /**
  * The update rules for one truck. A row holds only maxima: the newest value of each field, the newest full update and
@@ -23,7 +25,15 @@ public final class UpdateRules {
                 | (update.hasHours() ? Field.HOURS_LEFT.bit : 0)
                 | (update.getFixes().isEmpty() ? 0 : Field.FIXES.bit)
                 | (update.hasEquipment() ? Field.EQUIPMENT.bit : 0)
-                | (update.hasAvailable() ? Field.AVAILABLE.bit : 0);
+                | (update.hasAvailable() ? Field.AVAILABLE.bit : 0)
+                | (update.hasCarrierId() ? Field.CARRIER_ID.bit : 0)
+                | (update.hasTags() ? Field.TAGS.bit : 0);
+    }
+
+    /** Returns whether {@code update} is of a carrier, and {@code row} is no truck of that carrier. */
+    static boolean isOfOtherCarrier(byte[] row, FieldUpdate update) {
+        return update.hasRequiredCarrierId()
+                && !(Rows.isTruck(row) && TruckRecord.getLabels(row).carrierId().equals(update.getRequiredCarrierId()));
     }
 
     /** Returns whether {@code update} has all required fields. */
@@ -111,14 +121,13 @@ public final class UpdateRules {
 
     /** Returns the times of an update that has one, in the order of {@link Rows#getAllTimesMs}. */
     public static long[] getAllTimesMs(FieldUpdate update) {
-        long[] timesMs = new long[Field.ALL.size() + 2];
         int fieldMask = getFieldMask(update);
-        for (Field field : Field.ALL) {
-            timesMs[field.index] = field.isIn(fieldMask) ? getFieldTimeMs(update, field, update.getTimeMs()) : NEVER_MS;
-        }
-        timesMs[Field.ALL.size()] = getFullUpdateTimeMs(update, update.getTimeMs());
-        timesMs[Field.ALL.size() + 1] = getRemovalTimeMs(update, update.getTimeMs());
-        return timesMs;
+        long timeMs = update.getTimeMs();
+        return Rows.arrangeTimes(
+                (fieldMask & Field.LABEL_MASK) == 0 ? Field.FIXED : Field.ALL,
+                field -> field.isIn(fieldMask) ? getFieldTimeMs(update, field, timeMs) : NEVER_MS,
+                getFullUpdateTimeMs(update, timeMs),
+                getRemovalTimeMs(update, timeMs));
     }
 
     public static long getRemovalTimeMs(FieldUpdate update, long timeMs) {
@@ -176,9 +185,11 @@ public final class UpdateRules {
         int fixCount = Field.FIXES.isIn(changedMask)
                 ? position.getFixes().size() / Rows.FIX_BYTES
                 : TruckRecord.getFixCount(row);
+        boolean changesLabels = (changedMask & Field.LABEL_MASK) != 0;
         byte[] next = Rows.allocateSuccessor(
-                row,
+                changesLabels ? RowExtensions.reserveLabelTimes(row, true) : row,
                 Field.EQUIPMENT.isIn(changedMask) ? equipment.getEquipment().toByteArray() : Rows.getEquipment(row),
+                changesLabels ? mergeLabels(row, update, newerMask, droppedMask).encode() : Rows.copyLabels(row),
                 Criteria.pack(
                         Field.PRICE_PER_MILE.isIn(changedMask) ? price.getPrice() : Criteria.getPrice(criteria),
                         Field.RATING.isIn(changedMask) ? rating.getRating() : Criteria.getRating(criteria),
@@ -198,6 +209,17 @@ public final class UpdateRules {
             Field field = Field.ALL.get(Integer.numberOfTrailingZeros(rest));
             Rows.setTimeMs(next, field, field.isIn(newerMask) ? getFieldTimeMs(update, field, timeMs) : NEVER_MS);
         }
-        return next;
+        return changesLabels
+                ? RowExtensions.reserveLabelTimes(next, (Rows.getFieldMask(next) & Field.LABEL_MASK) != 0)
+                : next;
+    }
+
+    private static TruckLabels mergeLabels(byte[] row, FieldUpdate update, int newerMask, int droppedMask) {
+        TruckLabels stored = TruckRecord.getLabels(row);
+        String carrierId = (Field.CARRIER_ID.isIn(droppedMask) ? TruckLabels.NONE : stored).carrierId();
+        List<String> tags = (Field.TAGS.isIn(droppedMask) ? TruckLabels.NONE : stored).tags();
+        return new TruckLabels(
+                Field.CARRIER_ID.isIn(newerMask) ? update.getCarrierId() : carrierId,
+                Field.TAGS.isIn(newerMask) ? update.getTags().getNamesList() : tags);
     }
 }

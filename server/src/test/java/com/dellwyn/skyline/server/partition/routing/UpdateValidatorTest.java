@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.api.NameList;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResult;
@@ -66,6 +67,16 @@ class UpdateValidatorTest {
                 Arguments.of(
                         createTruck().setObservedAtMs(1_700_000_000),
                         "observed_at_ms is 1700000000, which looks like epoch seconds"),
+                Arguments.of(createTruck().setCarrierId("c".repeat(65)), "carrier_id has 65 bytes"),
+                Arguments.of(
+                        createTruck()
+                                .setTags(NameList.newBuilder().addNames("a").addNames(" ")),
+                        "tags[1] is empty"),
+                Arguments.of(
+                        createTruck().setTags(NameList.newBuilder().addNames("t".repeat(33))), "tags[0] has 33 bytes"),
+                Arguments.of(
+                        createTruck().setTags(NameList.newBuilder().addAllNames(Collections.nCopies(17, "t"))),
+                        "tags has 17 entries"),
                 Arguments.of(createTruck().setUpdateNumber(1), "writer_id is missing"),
                 Arguments.of(createTruck().clearFixes().setExpired(true), "expired is true"),
                 Arguments.of(createTruck().setFieldTimesMs(FieldTimes.newBuilder()), "observed_at_ms is missing"),

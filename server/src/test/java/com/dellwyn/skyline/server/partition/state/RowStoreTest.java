@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.engine.model.TruckLabels;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,6 +14,11 @@ class RowStoreTest {
     private static final int MAX_ROW_BYTES = TruckRecord.ID_OFFSET
             + TruckIds.MAX_BYTE_COUNT
             + Rows.MAX_EQUIPMENT_BYTES
+            + 2
+            + TruckLabels.MAX_CARRIER_BYTES
+            + TruckLabels.MAX_TAG_COUNT * (1 + TruckLabels.MAX_TAG_BYTES)
+            + 4
+            + RowExtensions.MAX_BYTE_COUNT
             + TruckRecord.MAX_FIX_COUNT * Rows.FIX_BYTES
             + Rows.TRAILER_BYTES;
 

@@ -1,0 +1,74 @@
+package com.dellwyn.skyline.cli.transfer;
+
+import com.dellwyn.skyline.api.NameList;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.util.List;
+
+/** A truck's tags as one CSV cell: names between commas, semicolons or bars, or a JSON array if a name has one of those. */
+final class TagsText {
+    private static final CharMatcher SEPARATORS = CharMatcher.anyOf(",;|");
+    private static final ObjectReader ARRAY_READER =
+            new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    private TagsText() {}
+
+    static String formatCell(List<String> tags) {
+        if (tags.stream().noneMatch(tag -> SEPARATORS.matchesAnyOf(tag) || tag.startsWith("["))) {
+            return String.join("|", tags);
+        }
+        ArrayNode array = JsonNodeFactory.instance.arrayNode();
+        tags.forEach(array::add);
+        return array.toString();
+    }
+
+    static NameList parseCell(String cell) throws BadValueException {
+        if (!cell.startsWith("[")) {
+            return NameList.newBuilder()
+                    .addAllNames(Splitter.on(SEPARATORS)
+                            .trimResults()
+                            .omitEmptyStrings()
+                            .split(cell))
+                    .build();
+        }
+        try {
+            return parseArray(ARRAY_READER.readTree(cell));
+        } catch (JsonProcessingException e) {
+            throw createError(cell);
+        }
+    }
+
+    /** Reads the array at which {@code parser} stands. */
+    static NameList readArray(JsonParser parser) throws IOException, BadValueException {
+        return parseArray(ARRAY_READER
+                .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .readTree(parser));
+    }
+
+    private static NameList parseArray(JsonNode array) throws BadValueException {
+        NameList.Builder tags = NameList.newBuilder();
+        for (JsonNode tag : array) {
+            if (!tag.isTextual()) {
+                throw createError(array.toString());
+            }
+            tags.addNames(RowParser.requireValidText(Column.TAGS, tag.textValue()));
+        }
+        return tags.build();
+    }
+
+    private static BadValueException createError(String text) {
+        return new BadValueException(
+                Column.TAGS.fieldName,
+                text,
+                "expected names between commas, semicolons or bars, or a JSON array of strings");
+    }
+}
