@@ -13,7 +13,7 @@ The state is a function of the current samples, so no sequence of events can lea
 | Fail the whole batch while the clock is unconfirmed | Not built. A batch mixes clients, so one update without a time would block the trackers. Screening cannot refuse single updates either, because a resent batch may have been executed. So the entry carries `clock_status`, and the state machine refuses. |
 | Keep the 5-minute check in the gateway | Needs a second clock comparison, with a choice of whose clocks. In the partition it is one comparison per update, and a gateway's clock decides nothing. |
 | Refuse updates with a time too while two clocks disagree | Not needed: the lower of the two is a lower bound of the real time. If the wrong clock is behind, that bound refuses current times, so the last confirmed time plus the monotonic time since raises it. |
-| Sample after each update's arrival | Not built. It closes the last second after a suspension that stops the leader's wall clock, and doubles the round trips of every update without a time. |
+| Sample after each update's arrival | Built last, see below. It closes the last second after a suspension that stops the leader's wall clock, and doubles the round trips of every update without a time. |
 
 **Wrong guess.** The first version kept the last confirmed time only in memory. `wrongClockOfANodeThatStartsWhileAnotherIsDownHasNoEffect` failed: the restarted node, a day behind, became the leader and refused current times.
 It now also learns that time from the entries that it applies. A partition without a recent entry still refuses them, with `UNAVAILABLE`.
@@ -37,3 +37,17 @@ It now also learns that time from the entries that it applies. A partition witho
 **Changed tests.** In `ClusterTimeTest`, the cases with one wrong and one silent node expected the right time. They now expect `UNAVAILABLE` for an update without a time and for a future time, never `INVALID_ARGUMENT` for a current one, and the right time once a majority agrees again.
 After a suspension of all nodes, a current time now applies instead of getting `UNAVAILABLE`. `WrongClockTest.clockThatIsStillAheadBlocksNoUpdate` is the first proof's case; its successor checks the recovery.
 `ClockAgreementTest` and `ClockComparisonTest` are new.
+
+## The last second after a suspension
+
+The first version listed this case as a limit of sampling, but a system can tell it apart, so it was a bug. In `clockThatStandsStillInASuspensionAssignsNoOldTime`, a leader
+whose clock stood still for 4 minutes gave a booking an old time, and a report from 5 s before the booking then undid it.
+
+| option | result |
+| --- | --- |
+| Compare with the gateway's clock, which the batch could carry | No round trip, but no evidence if the gateway is the leader's node. Not built. |
+| Drop all samples when a peer's clock steps | The step is seen only at the next sample. One wrong follower would also stop updates for a moment at each of its steps. Not built. |
+| Hold the batch until later samples confirm the clock | Chosen. One round trip for updates without a time, and none for the others unless they queue behind one. |
+
+Requests are ordered by a counter. The monotonic clock cannot order them, since it reads the same before and after the suspension.
+`newLeaderAssignsTimesWithoutANewSample` asserted the opposite of this rule, and now checks an update with a time.

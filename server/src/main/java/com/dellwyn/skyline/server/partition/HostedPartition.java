@@ -190,6 +190,10 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         return comparison;
     }
 
+    PartitionClock getClock() {
+        return clock;
+    }
+
     String describeClocks() {
         return clock.compareClocks().describeClocks();
     }

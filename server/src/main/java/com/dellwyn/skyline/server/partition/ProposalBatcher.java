@@ -44,11 +44,16 @@ final class ProposalBatcher {
 
     private static final long MAX_PENDING_BYTES = 16 << 20;
 
+    /** The delay before waiting batches are checked without a new clock sample, as when the leader is cut off. */
+    private static final long CLOCK_RECHECK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** {@code minClockRequestNumber} is 0 unless the leader assigns a time to an update of {@code batch}. */
     private record Submission(
             HostedPartition target,
             UpdateBatch batch,
             int updateCount,
             long arrivalNs,
+            long minClockRequestNumber,
             Consumer<BatchReply> callback) {}
 
     private final Queue<Submission> queue = new ConcurrentLinkedQueue<>();
@@ -58,6 +63,11 @@ final class ProposalBatcher {
     private final Pacer pacer;
     private final Timer waitHistogram;
     private final Timer commitHistogram;
+
+    // Only the executor's thread uses these. A batch waits for clock samples from after its arrival, and so do those
+    // behind it.
+    private final Map<HostedPartition, List<Submission>> waitingByTarget = new LinkedHashMap<>();
+    private boolean isRecheckScheduled;
 
     ProposalBatcher(ScheduledExecutorService executor, NodeRuntime runtime, MeterRegistry registry) {
         waitHistogram = Phase.PROPOSAL_WAIT.registerHistogram(registry);
@@ -80,10 +90,15 @@ final class ProposalBatcher {
         }
         pendingBytes.addAndGet(batch.getSerializedSize());
         int updateCount = 0;
+        boolean needsTime = false;
         for (Operation operation : batch.getOperationsList()) {
+            for (int index = 0; index < operation.getUpdatesCount(); index++) {
+                needsTime |= !operation.getUpdates(index).hasTimeMs();
+            }
             updateCount += Math.max(1, operation.getUpdatesCount());
         }
-        queue.add(new Submission(target, batch, updateCount, runtime.getMonotonicNs(), reply -> {
+        long minClockRequestNumber = needsTime ? target.getClock().getNextRequestNumber() : 0;
+        queue.add(new Submission(target, batch, updateCount, runtime.getMonotonicNs(), minClockRequestNumber, reply -> {
             pendingBytes.addAndGet(-batch.getSerializedSize());
             callback.accept(reply);
         }));
@@ -101,16 +116,53 @@ final class ProposalBatcher {
     }
 
     private int flushQueue() {
-        Map<HostedPartition, List<Submission>> submissionsByTarget = new LinkedHashMap<>();
         int updateCount = 0;
         for (Submission submission; (submission = queue.poll()) != null; ) {
-            submissionsByTarget
+            waitingByTarget
                     .computeIfAbsent(submission.target(), _ -> new ArrayList<>())
                     .add(submission);
             updateCount += submission.updateCount();
         }
-        submissionsByTarget.values().forEach(this::proposeEntries);
+        proposeWaitingBatches();
         return updateCount;
+    }
+
+    private void proposeWaitingBatches() {
+        waitingByTarget.values().removeIf(submissions -> {
+            List<Submission> ready = submissions.subList(0, countReadyBatches(submissions));
+            if (!ready.isEmpty()) {
+                proposeEntries(List.copyOf(ready));
+                ready.clear();
+            }
+            return submissions.isEmpty();
+        });
+        if (!waitingByTarget.isEmpty() && !isRecheckScheduled) {
+            isRecheckScheduled = true;
+            TaskGuard.scheduleTask(executor, CLOCK_RECHECK_DELAY_NS, () -> {
+                isRecheckScheduled = false;
+                proposeWaitingBatches();
+            });
+        }
+    }
+
+    /** Searches from the end, so that one request covers all batches that still wait. */
+    private int countReadyBatches(List<Submission> submissions) {
+        HostedPartition target = submissions.getFirst().target();
+        int readyCount = submissions.size();
+        for (int index = readyCount - 1; index >= 0 && target.isServing(); index--) {
+            long minRequestNumber = submissions.get(index).minClockRequestNumber();
+            if (minRequestNumber > 0) {
+                if (!target.getClock().needsLaterSamples(minRequestNumber, this::onClockSample)) {
+                    break;
+                }
+                readyCount = index;
+            }
+        }
+        return readyCount;
+    }
+
+    private void onClockSample() {
+        TaskGuard.scheduleTask(executor, 0, this::proposeWaitingBatches);
     }
 
     private void proposeEntries(List<Submission> submissions) {

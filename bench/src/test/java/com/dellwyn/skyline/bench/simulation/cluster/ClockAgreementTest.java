@@ -131,7 +131,7 @@ final class ClockAgreementTest {
 
     /** A follower has the samples already, so no response is needed after the election. */
     @Test
-    void newLeaderAssignsTimesWithoutANewSample() {
+    void newLeaderAppliesATimedUpdateWithoutANewSample() {
         OperatedCluster.runSeeds(3, operator -> {
             operator.cluster.start();
             operator.runFor(3);
@@ -141,10 +141,24 @@ final class ClockAgreementTest {
 
             operator.killNodes(List.of(leaderId));
 
-            UpdateRequest request = UpdateRequest.newBuilder().addUpdates(TRUCK).build();
+            UpdateRequest request = UpdateRequest.newBuilder()
+                    .addUpdates(createTimedTruck(operator, leaderId % 3 + 1, 0))
+                    .build();
             assertThat(operator.sendRequest(leaderId % 3 + 1, SkylineGrpc.getApplyUpdatesMethod(), request))
                     .hasValueSatisfying(response ->
                             assertThat(response.getResults(0).getApplied()).isTrue());
+        });
+    }
+
+    @Test
+    void slowClockSamplesOnlyDelayAnUpdateWithoutATime() {
+        OperatedCluster.runSeeds(3, operator -> {
+            operator.cluster.start();
+            applyUpdates(operator, TRUCK);
+            operator.cluster.network.setResponseDelay(
+                    response -> Duration.ofMillis(response instanceof WallTime ? 400 : 0));
+
+            assertAssignsTimeOfNode(operator, 1);
         });
     }
 

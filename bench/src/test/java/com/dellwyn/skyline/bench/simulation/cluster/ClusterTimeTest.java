@@ -290,6 +290,23 @@ final class ClusterTimeTest {
         });
     }
 
+    /** The node sees no step of its own clocks, and its samples from before the suspension confirm the old time. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void clockThatStandsStillInASuspensionAssignsNoOldTime(int nodeId) {
+        assertThat(SeedRunner.findViolations(5, simulation -> {
+                    SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+                    applyUpdate(simulation, cluster.getNode(nodeId), createEasternTruck());
+                    simulation.runFor(Duration.ofSeconds(6));
+                    cluster.machines.stream()
+                            .filter(machine -> machine.getNodeId() != nodeId)
+                            .forEach(machine -> machine.getProcess().shiftWallClock(Duration.ofMinutes(4)));
+
+                    assertAssignsTimeOfClock(simulation, cluster, nodeId, 240_000);
+                }))
+                .isEmpty();
+    }
+
     /** After an hour a partition may have forgotten that it executed the batch. */
     @Test
     void gatewayResendsNoBatchAfterALongSuspension() {

@@ -18,12 +18,17 @@ public final class ClockComparison {
     private final ClockState state;
 
     ClockComparison(PeerClocks clocks, List<Integer> voterIds, long lastConfirmedOffsetMs) {
+        this(clocks, voterIds, lastConfirmedOffsetMs, 0);
+    }
+
+    /** Uses only the samples of the requests from {@code minRequestNumber} on. */
+    ClockComparison(PeerClocks clocks, List<Integer> voterIds, long lastConfirmedOffsetMs, long minRequestNumber) {
         this.voterIds = voterIds;
         this.lastConfirmedOffsetMs = lastConfirmedOffsetMs;
         localNodeId = clocks.getLocalNodeId();
         localTime = clocks.readLocalTime();
         localOffsets = new OffsetRange(localTime.getOffsetMs(), localTime.getOffsetMs());
-        offsetsByVoter = clocks.getOffsets(voterIds, localTime);
+        offsetsByVoter = clocks.getOffsets(voterIds, localTime, minRequestNumber);
         if (offsetsByVoter.size() < getMajorityCount()) {
             state = ClockState.SAMPLING;
         } else if (hasMajority(localOffsets)) {

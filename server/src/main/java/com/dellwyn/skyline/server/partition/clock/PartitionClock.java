@@ -53,6 +53,26 @@ public final class PartitionClock {
         return comparison;
     }
 
+    /** Returns a number that only the clock requests after this call reach. */
+    public long getNextRequestNumber() {
+        return clocks.getNextRequestNumber();
+    }
+
+    /**
+     * Returns whether the local clock is confirmed, but only by samples from before {@code minRequestNumber}, and then requests
+     * later ones. A suspension in which the wall clock stands still too shows only in the other nodes' clocks.
+     */
+    public boolean needsLaterSamples(long minRequestNumber, Runnable onSample) {
+        List<Integer> voterIds = replica.get().getMemberNodeIds();
+        if (new ClockComparison(clocks, voterIds, lastConfirmedOffsetMs.get(), minRequestNumber).getState()
+                        == ClockState.CONFIRMED
+                || compareClocks().getState() != ClockState.CONFIRMED) {
+            return false;
+        }
+        clocks.requestSamplesFrom(voterIds, minRequestNumber, onSample);
+        return true;
+    }
+
     /** A restarted node learns from the log a time that has certainly passed. */
     public void onEntryApplied(Command command) {
         if (command.getClockStatus() == ClockStatus.CLOCK_STATUS_CONFIRMED) {

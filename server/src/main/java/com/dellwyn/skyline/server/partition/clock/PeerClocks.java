@@ -7,8 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest sample of each peer's wall clock, which all partitions of a node share. Thread-safe.
@@ -34,7 +37,11 @@ public final class PeerClocks {
         }
     }
 
-    private record Sample(LocalTime requestTime, long receivedMs, OffsetRange offsets) {
+    /** Requests are numbered, because the monotonic clock does not order two moments across a suspension. */
+    private record Request(
+            long number, LocalTime time, @Nullable Runnable onSample) {}
+
+    private record Sample(long requestNumber, LocalTime requestTime, long receivedMs, OffsetRange offsets) {
         boolean isCurrent(LocalTime now) {
             return now.monotonicMs() - receivedMs <= MAX_SAMPLE_AGE_MS && !now.hasSteppedSince(requestTime);
         }
@@ -50,7 +57,8 @@ public final class PeerClocks {
     private final LongSupplier monotonicClockMs;
     private final LongSupplier wallClockMs;
     private final Map<Integer, Sample> samplesByNode = new HashMap<>();
-    private final Map<Integer, LocalTime> requestTimesByNode = new HashMap<>();
+    private final Map<Integer, Request> lastRequestsByNode = new HashMap<>();
+    private final AtomicLong nextRequestNumber = new AtomicLong(1);
 
     public PeerClocks(int localNodeId, Reader reader, LongSupplier monotonicClockMs, LongSupplier wallClockMs) {
         this.localNodeId = localNodeId;
@@ -63,18 +71,23 @@ public final class PeerClocks {
         return localNodeId;
     }
 
+    long getNextRequestNumber() {
+        return nextRequestNumber.get();
+    }
+
     LocalTime readLocalTime() {
         return new LocalTime(monotonicClockMs.getAsLong(), wallClockMs.getAsLong());
     }
 
-    /** Returns the clock of each of {@code nodeIds} that is the local one or has a current sample. */
-    synchronized SortedMap<Integer, OffsetRange> getOffsets(List<Integer> nodeIds, LocalTime now) {
+    /** Returns the clock of each of {@code nodeIds} that is the local one, or has a current sample from request {@code minRequestNumber} on. */
+    synchronized SortedMap<Integer, OffsetRange> getOffsets(
+            List<Integer> nodeIds, LocalTime now, long minRequestNumber) {
         SortedMap<Integer, OffsetRange> offsetsByNode = new TreeMap<>();
         for (int nodeId : nodeIds) {
             Sample sample = samplesByNode.get(nodeId);
             if (nodeId == localNodeId) {
                 offsetsByNode.put(nodeId, new OffsetRange(now.getOffsetMs(), now.getOffsetMs()));
-            } else if (sample != null && sample.isCurrent(now)) {
+            } else if (sample != null && sample.isCurrent(now) && sample.requestNumber() >= minRequestNumber) {
                 offsetsByNode.put(nodeId, sample.offsets());
             }
         }
@@ -83,30 +96,55 @@ public final class PeerClocks {
 
     /** Samples each of {@code nodeIds} whose last request is {@code intervalMs} old or precedes a step. */
     void requestSamples(List<Integer> nodeIds, long intervalMs, LocalTime now) {
+        requestSamples(
+                nodeIds,
+                now,
+                last -> now.monotonicMs() - last.time().monotonicMs() >= intervalMs || now.hasSteppedSince(last.time()),
+                null);
+    }
+
+    /** Samples each of {@code nodeIds} unless an earlier call has done so from {@code minRequestNumber} on. All calls must pass an equal {@code onSample}, which must not block. */
+    void requestSamplesFrom(List<Integer> nodeIds, long minRequestNumber, Runnable onSample) {
+        requestSamples(
+                nodeIds,
+                readLocalTime(),
+                last -> last.number() < minRequestNumber || last.onSample() == null,
+                onSample);
+    }
+
+    private void requestSamples(
+            List<Integer> nodeIds, LocalTime now, Predicate<Request> isOutdated, @Nullable Runnable onSample) {
         for (int nodeId : nodeIds) {
-            if (nodeId != localNodeId && tryRecordRequest(nodeId, intervalMs, now)) {
-                reader.readWallTime(nodeId, REQUEST_TIMEOUT, wallMs -> recordSample(nodeId, now, wallMs));
+            Request request = nodeId == localNodeId ? null : tryRecordRequest(nodeId, now, isOutdated, onSample);
+            if (request != null) {
+                reader.readWallTime(nodeId, REQUEST_TIMEOUT, wallMs -> {
+                    recordSample(nodeId, request, wallMs);
+                    if (onSample != null) {
+                        onSample.run();
+                    }
+                });
             }
         }
     }
 
-    private synchronized boolean tryRecordRequest(int nodeId, long intervalMs, LocalTime now) {
-        LocalTime previous = requestTimesByNode.get(nodeId);
-        boolean isDue = previous == null
-                || now.monotonicMs() - previous.monotonicMs() >= intervalMs
-                || now.hasSteppedSince(previous);
-        if (isDue) {
-            requestTimesByNode.put(nodeId, now);
+    private synchronized @Nullable Request tryRecordRequest(
+            int nodeId, LocalTime now, Predicate<Request> isOutdated, @Nullable Runnable onSample) {
+        Request last = lastRequestsByNode.get(nodeId);
+        if (last != null && !isOutdated.test(last)) {
+            return null;
         }
-        return isDue;
+        Request request = new Request(nextRequestNumber.getAndIncrement(), now, onSample);
+        lastRequestsByNode.put(nodeId, request);
+        return request;
     }
 
-    private synchronized void recordSample(int nodeId, LocalTime requestTime, long wallMs) {
+    private synchronized void recordSample(int nodeId, Request request, long wallMs) {
+        LocalTime requestTime = request.time();
         LocalTime now = readLocalTime();
         Sample previous = samplesByNode.get(nodeId);
         // After a pause of this node, a response can overtake its deadline.
         if (now.monotonicMs() - requestTime.monotonicMs() > REQUEST_TIMEOUT.toMillis()
-                || (previous != null && previous.requestTime().monotonicMs() > requestTime.monotonicMs())) {
+                || (previous != null && previous.requestNumber() > request.number())) {
             return;
         }
         OffsetRange offsets = new OffsetRange(wallMs - now.monotonicMs(), wallMs - requestTime.monotonicMs());
@@ -114,6 +152,6 @@ public final class PeerClocks {
         if (previous != null && !now.hasSteppedSince(previous.requestTime())) {
             offsets = offsets.narrowTo(previous.offsets());
         }
-        samplesByNode.put(nodeId, new Sample(requestTime, now.monotonicMs(), offsets));
+        samplesByNode.put(nodeId, new Sample(request.number(), requestTime, now.monotonicMs(), offsets));
     }
 }
