@@ -33,6 +33,11 @@ def compute_machine_cores(process: Recording, window: Window) -> dict[str, float
     return {name: process.sum_rates(f"machine/({pattern})", window) for name, pattern in states.items()}
 
 
+def compute_sent_bytes_per_second(process: Recording, window: Window) -> float:
+    """Returns the rate of the machine's busiest interface, because a tunnel's bytes pass several interfaces."""
+    return max(process.compute_rate(match.string, window) for match in process.match_names("sent_bytes/.*"))
+
+
 def print_machine_shares(processes: list[Recording], windows: dict[str, Window]) -> None:
     machines = defaultdict(list)
     for process in processes:
@@ -93,7 +98,7 @@ def print_processes(processes: list[Recording], window: Window) -> None:
                 process.sum_rates("thread/queued/.*", window),
                 process.compute_rate("machine/steal", window),
                 100 * process.sum_rates("jvm_gc_pause_seconds_sum.*", window),
-                process.sum_rates("sent_bytes/.*", window) / 1e6,
+                compute_sent_bytes_per_second(process, window) / 1e6,
                 process.compute_rate("skyline_raft_written_bytes_total", window) / 1e6,
                 1000 * sync_seconds / sync_count if sync_count else None,
                 process.get_value("skyline_process_rss_bytes", window.end) / 1e9,
