@@ -98,7 +98,7 @@ public final class BenchRun implements AutoCloseable {
         Verifier verifier = history == null ? null : new Verifier(history, queries.getHeldAnswers(), log);
         Timeline timeline = createTimeline(startTime);
         var newQueries = new NewQueryLoad(workload, timeline, events);
-        var sampler = new ProgressSampler(workload.shardIndex() == 0 ? monitor : null, queries, log);
+        var sampler = new ProgressSampler(timeline, workload.shardIndex() == 0 ? monitor : null, queries, log);
         try (Scheduler scheduler = new Scheduler(timeline)) {
             queries.startMoves(scheduler, timeline);
             updates.startStream(scheduler, timeline);

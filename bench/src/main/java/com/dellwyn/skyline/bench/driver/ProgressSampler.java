@@ -3,6 +3,7 @@ package com.dellwyn.skyline.bench.driver;
 import com.dellwyn.skyline.bench.measure.Figure;
 import com.dellwyn.skyline.bench.measure.Latency;
 import com.dellwyn.skyline.bench.measure.Measurement;
+import com.dellwyn.skyline.bench.measure.Timeline;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -16,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class ProgressSampler {
     private static final long INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
+    private final Timeline timeline;
     private final @Nullable ClusterMonitor monitor;
     private final QueryLoad queries;
     private final Consumer<String> log;
 
     /** With a null {@code monitor}, the figures of the servers are omitted. */
-    ProgressSampler(@Nullable ClusterMonitor monitor, QueryLoad queries, Consumer<String> log) {
+    ProgressSampler(Timeline timeline, @Nullable ClusterMonitor monitor, QueryLoad queries, Consumer<String> log) {
+        this.timeline = timeline;
         this.monitor = monitor;
         this.queries = queries;
         this.log = log;
@@ -57,7 +60,7 @@ final class ProgressSampler {
 
     private void logProgress(String label, Measurement window, Usage previous, Usage current) {
         queries.observeCuts(window.getFreshness());
-        Histogram endToEnd = window.getRecorder(Latency.END_TO_END).takeInterval();
+        Histogram endToEnd = timeline.takeInterval(Latency.END_TO_END);
         Histogram freshness = window.getRecorder(Latency.FRESHNESS).takeInterval();
         log.accept(String.format(
                 Locale.ROOT,
@@ -68,19 +71,19 @@ final class ProgressSampler {
                 (current.acknowledgedCount - previous.acknowledgedCount) * 1e9 / (current.nanos - previous.nanos),
                 formatMillis(endToEnd, 50),
                 formatMillis(endToEnd, 99),
-                window.getEndToEnd().takeIntervalMaxNanos() / 1_000_000,
+                timeline.takeIntervalMaxNanos() / 1_000_000,
                 formatMillis(freshness, 50),
                 formatMillis(freshness, 99),
                 window.getFreshness().takeIntervalMaxNanos() / 1_000_000,
-                takeP99Millis(window, Latency.ACK),
-                takeP99Millis(window, Latency.MOVE),
-                takeP99Millis(window, Latency.DRIVER_LAG),
+                takeP99Millis(Latency.ACK),
+                takeP99Millis(Latency.MOVE),
+                takeP99Millis(Latency.DRIVER_LAG),
                 monitor == null ? "-" : String.format(Locale.ROOT, "%.1f", monitor.sampleMetrics()),
                 current.getCoresSince(previous)));
     }
 
-    private static String takeP99Millis(Measurement window, Latency latency) {
-        return formatMillis(window.getRecorder(latency).takeInterval(), 99);
+    private String takeP99Millis(Latency latency) {
+        return formatMillis(timeline.takeInterval(latency), 99);
     }
 
     /** An interval in which nothing ended has no percentile. */
