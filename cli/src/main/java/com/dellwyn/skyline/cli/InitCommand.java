@@ -4,10 +4,9 @@ import com.dellwyn.skyline.server.control.ClusterInitializer;
 import com.dellwyn.skyline.server.launch.OperatorSession;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import java.io.PrintWriter;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -20,19 +19,8 @@ final class InitCommand implements Runnable {
     @Spec
     CommandSpec spec = CommandSpec.create();
 
-    @Option(
-            names = "--config",
-            required = true,
-            paramLabel = "FILE",
-            description = "The JSON configuration of a node, for its seeds, cluster_name and security_dir.")
-    Path configFile = Path.of("");
-
-    @Option(
-            names = "--timeout",
-            paramLabel = "SECONDS",
-            converter = Seconds.class,
-            description = "How long to wait for the nodes. Default: 60.")
-    Duration timeout = Duration.ofSeconds(60);
+    @Mixin
+    PeerOptions peers = new PeerOptions();
 
     @Option(
             names = "--confirm-single-node",
@@ -42,9 +30,10 @@ final class InitCommand implements Runnable {
 
     @Override
     public void run() {
-        NodeConfig config = NodeConfig.load(configFile);
+        NodeConfig config = NodeConfig.load(peers.configFile);
         PrintWriter out = spec.commandLine().getOut();
-        AttemptRunner runner = new AttemptRunner(timeout, spec.commandLine().getErr());
+        AttemptRunner runner =
+                new AttemptRunner(peers.timeout, spec.commandLine().getErr());
         try (OperatorSession session = new OperatorSession(config)) {
             if (confirmsSingleNode) {
                 ClusterInitializer initializer = session.createInitializer(List.of(config.getNodeId()));

@@ -3,12 +3,10 @@ package com.dellwyn.skyline.cli;
 import com.dellwyn.skyline.server.launch.JvmOptions;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.node.NodeMain;
-import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -20,10 +18,6 @@ final class NodeCommand implements Callable<Integer> {
 
     @Option(names = "--insecure", description = "Allow listening beyond loopback without TLS and tokens.")
     boolean insecure;
-
-    @Option(names = "--force-recovery-without", paramLabel = "ID,ID", description = RaftHost.FORCE_RECOVERY_WARNING)
-    @Nullable
-    String lostNodeIds;
 
     /** The launcher runs the command with this option first, and then in a JVM with the printed flags. */
     @Option(names = "--print-jvm-flags", hidden = true)
@@ -44,9 +38,6 @@ final class NodeCommand implements Callable<Integer> {
             List<String> arguments = new ArrayList<>(List.of(configFile.toString()));
             if (insecure) {
                 arguments.add("--insecure");
-            }
-            if (lostNodeIds != null) {
-                arguments.add("--force-recovery-without=" + lostNodeIds);
             }
             NodeMain.main(arguments.toArray(String[]::new));
         }

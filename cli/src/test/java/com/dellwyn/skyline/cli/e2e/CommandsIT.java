@@ -268,7 +268,7 @@ final class CommandsIT {
     void secondNodeOnADataDirectoryIsRefused() {
         NodeProcess node = cluster.getNodes().getFirst();
         Program.Result result = cluster.distribution
-                .startSkyline("node", "--config", node.configFile(), "--force-recovery-without=")
+                .startSkyline("node", "--config", node.configFile())
                 .awaitExit();
 
         assertThat(result.exitCode()).as("%s", result).isEqualTo(2);

@@ -15,6 +15,7 @@ import com.dellwyn.skyline.client.UpdateWriter;
 import com.dellwyn.skyline.server.launch.LocalCluster;
 import com.dellwyn.skyline.server.launch.NodeProcess;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -154,22 +155,21 @@ final class RestartIT {
 
     @Test
     @Order(4)
-    void forcedRecoveryRejoinsWithoutALostNode() {
+    void recoverServesFromTheOnlySurvivingReplicas() {
         List<Update> trucks = cluster.exportTrucks();
         List<NodeProcess> nodes = cluster.getNodes();
-        NodeProcess restarted = nodes.getFirst();
-        NodeProcess lost = nodes.getLast();
-        killNodes(List.of(restarted, lost));
+        killNodes(nodes.subList(1, nodes.size()));
+        Path configFile = nodes.getFirst().configFile();
 
-        try (Program node = cluster.distribution.startSkyline(
-                "node", "--config", restarted.configFile(), "--force-recovery-without=" + lost.id())) {
-            node.awaitOutput(log -> log.contains("Forcing recovery without nodes [" + lost.id() + "]"));
-            await().atMost(Program.TIMEOUT)
-                    .ignoreExceptions()
-                    .untilAsserted(
-                            () -> assertThat(cluster.exportTrucks()).containsExactlyInAnyOrderElementsOf(trucks));
-            node.getHandle().destroyForcibly();
-        }
+        String output = cluster.distribution
+                .startSkyline("recover", "--nodes", "1", "--config", configFile, "--timeout", "120")
+                .awaitSuccess();
+
+        assertThat(output)
+                .contains("a majority is lost", "All %d partitions serve.".formatted(TestCluster.PARTITION_COUNT));
+        await().atMost(Program.TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> assertThat(cluster.exportTrucks()).containsExactlyInAnyOrderElementsOf(trucks));
     }
 
     /** Half of the updates create a truck. The others rewrite one, usually in another region. */

@@ -8,17 +8,11 @@ import com.dellwyn.skyline.server.proto.FoundingStatus.Phase;
 import com.dellwyn.skyline.server.proto.FoundingStatusRequest;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
-import com.google.common.base.Throwables;
-import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.UncheckedExecutionException;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 
@@ -47,8 +41,8 @@ public final class ClusterInitializer {
     private final List<Integer> founderIds;
     private final PeerChannels channels;
     private final NodeRuntime runtime;
-    private final SortedMap<Integer, FoundingStatus> statuses = new TreeMap<>();
-    private final SortedMap<Integer, String> failures = new TreeMap<>();
+    private NavigableMap<Integer, FoundingStatus> statuses = new TreeMap<>();
+    private OperatorCalls calls = new OperatorCalls();
 
     /** The id that the founders have accepted, or empty while none is known. */
     private String clusterId = "";
@@ -75,19 +69,19 @@ public final class ClusterInitializer {
             return Optional.empty();
         }
         if (!hasPhase(Phase.PHASE_CREATED) && !hasPhase(Phase.PHASE_INITIALIZING)) {
-            if (failures.isEmpty()) {
+            if (!calls.hasFailures()) {
                 checkFounders();
                 sendAcceptRequests();
             }
-            if (!failures.isEmpty()) {
-                return describeFailure();
+            if (calls.hasFailures()) {
+                return calls.describeFailure();
             }
         }
         return statuses.values().stream()
                 .map(FoundingStatus::getBlockingReason)
                 .filter(reason -> !reason.isEmpty())
                 .findFirst()
-                .or(this::describeFailure)
+                .or(calls::describeFailure)
                 .or(() -> Optional.of("Waiting for the founders to elect leaders."));
     }
 
@@ -101,7 +95,7 @@ public final class ClusterInitializer {
         fetchStatuses();
         FoundingStatus status = statuses.get(nodeId);
         if (status == null) {
-            return describeFailure(nodeId);
+            return calls.describeFailure();
         }
         if (status.getMemberCount() != 1) {
             throw new IllegalStateException(
@@ -113,18 +107,14 @@ public final class ClusterInitializer {
                 throw new IllegalStateException(SingleNodeGuard.describeGrowth(nodeId, otherId));
             }
         });
-        if (!failures.isEmpty()) {
-            return describeFailure();
+        if (calls.hasFailures()) {
+            return calls.describeFailure();
         }
-        try {
-            var unused = createStub(nodeId)
-                    .confirmSingleNode(ConfirmSingleNodeRequest.newBuilder()
-                            .setClusterId(status.getClusterId())
-                            .build());
-        } catch (StatusRuntimeException e) {
-            recordFailure(nodeId, e);
-        }
-        return describeFailure();
+        ConfirmSingleNodeRequest request = ConfirmSingleNodeRequest.newBuilder()
+                .setClusterId(status.getClusterId())
+                .build();
+        var unused = calls.callNodes(List.of(nodeId), _ -> createStub(nodeId).confirmSingleNode(request));
+        return calls.describeFailure();
     }
 
     /** Returns whether the last attempt has found a node that waits for {@link #advanceConfirmation}. */
@@ -145,33 +135,22 @@ public final class ClusterInitializer {
     }
 
     private void fetchStatuses() {
-        statuses.clear();
-        failures.clear();
-        Maps.toMap(
-                        nodeIds,
-                        nodeId -> ControlGrpc.newFutureStub(channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS))
-                                .withDeadline(runtime.createDeadline(CALL_TIMEOUT))
-                                .getFoundingStatus(FoundingStatusRequest.getDefaultInstance()))
-                .forEach((nodeId, call) -> {
-                    try {
-                        statuses.put(nodeId, Futures.getUnchecked(call));
-                    } catch (UncheckedExecutionException e) {
-                        recordFailure(nodeId, e);
-                    }
-                });
+        calls = new OperatorCalls();
+        statuses = calls.callNodes(
+                nodeIds, nodeId -> createStub(nodeId).getFoundingStatus(FoundingStatusRequest.getDefaultInstance()));
     }
 
     /** The id of an unfinished creation is adopted only while no node shows that it has finished. */
     private void adoptPendingId(int nodeId, FoundingStatus status) {
         boolean isPending = status.getPhase() == Phase.PHASE_ACCEPTED || status.getPhase() == Phase.PHASE_INITIALIZING;
-        if (clusterId.isEmpty() && isPending && !hasPhase(Phase.PHASE_CREATED) && failures.isEmpty()) {
+        if (clusterId.isEmpty() && isPending && !hasPhase(Phase.PHASE_CREATED) && !calls.hasFailures()) {
             clusterId = status.getClusterId();
         }
     }
 
     private void checkClusterId(int nodeId, FoundingStatus status) {
         boolean mayBeAdopted = clusterId.isEmpty()
-                && !failures.isEmpty()
+                && calls.hasFailures()
                 && status.getPhase() != Phase.PHASE_CREATED
                 && status.getPhase() != Phase.PHASE_UNCONFIRMED;
         if (status.getPhase() != Phase.PHASE_EMPTY && !status.getClusterId().equals(clusterId) && !mayBeAdopted) {
@@ -210,14 +189,14 @@ public final class ClusterInitializer {
                                     : clusterId)
                     .addAllFounderNodeIds(founderIds)
                     .build();
-            try {
-                FoundingStatus status = createStub(founderId).acceptCluster(request);
-                adoptPendingId(founderId, status);
-                checkClusterId(founderId, status);
-            } catch (StatusRuntimeException e) {
-                recordFailure(founderId, e);
+            FoundingStatus status = calls.callNodes(
+                            List.of(founderId), _ -> createStub(founderId).acceptCluster(request))
+                    .get(founderId);
+            if (status == null) {
                 return;
             }
+            adoptPendingId(founderId, status);
+            checkClusterId(founderId, status);
         }
     }
 
@@ -229,26 +208,8 @@ public final class ClusterInitializer {
         return statuses.values().stream().anyMatch(status -> status.getPhase() == phase);
     }
 
-    private void recordFailure(int nodeId, Exception failure) {
-        Status status = Status.fromThrowable(failure);
-        Throwable cause = status.getCause();
-        failures.put(
-                nodeId,
-                cause == null
-                        ? status.asException().getMessage()
-                        : Throwables.getRootCause(cause).getMessage());
-    }
-
-    private Optional<String> describeFailure() {
-        return failures.isEmpty() ? Optional.empty() : describeFailure(failures.firstKey());
-    }
-
-    private Optional<String> describeFailure(int nodeId) {
-        return Optional.of("Waiting for node %d: %s".formatted(nodeId, failures.get(nodeId)));
-    }
-
-    private ControlGrpc.ControlBlockingStub createStub(int nodeId) {
-        return ControlGrpc.newBlockingStub(channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS))
+    private ControlGrpc.ControlFutureStub createStub(int nodeId) {
+        return ControlGrpc.newFutureStub(channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS))
                 .withDeadline(runtime.createDeadline(CALL_TIMEOUT));
     }
 }

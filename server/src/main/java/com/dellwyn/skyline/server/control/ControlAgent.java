@@ -8,7 +8,6 @@ import com.dellwyn.skyline.server.control.plan.LoadedZones;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.FoundingStatus;
-import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
@@ -33,7 +32,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,7 +73,8 @@ public final class ControlAgent implements AutoCloseable {
     private final ThrottledLog waitingLog;
     private final ProcessFence fence;
     private final FoundingParticipant founding;
-    private final ControlGroupFinder groupFinder;
+    private final RecoveryParticipant recovery;
+    private final AddressTakeover takeovers;
     private final RollbackFence rollbacks;
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -88,13 +87,9 @@ public final class ControlAgent implements AutoCloseable {
 
     private NodeReport acceptedReport = NodeReport.getDefaultInstance();
 
-    /** Whether the last state from another node lacked changes of the view, so that the control leader needs the view. */
-    private boolean offersView;
-
     private long zoneLoadDeadlineMs = Long.MAX_VALUE;
     private long acceptedAtMs;
     private long leaderAnswerMs;
-    private long leaderStateVersion;
     private int reporterCount;
 
     public ControlAgent(
@@ -117,7 +112,8 @@ public final class ControlAgent implements AutoCloseable {
         founding = new FoundingParticipant(options, views);
         singleNode = new SingleNodeGuard(options.getNodeId(), views, failure);
         announcer = new LeaderAnnouncer(options, channels, runtime);
-        this.service = new ControlService(options, views, founding, singleNode, runtime);
+        takeovers = new AddressTakeover(options, views, runtime);
+        this.service = new ControlService(options, views, founding, singleNode, takeovers, runtime);
         this.replicas = new LocalReplicas(options.getNodeId(), roles, service, channels, runtime);
         this.client = new ControlClient(
                 options.seedIds(),
@@ -127,15 +123,17 @@ public final class ControlAgent implements AutoCloseable {
                 () -> replicas.findFailures().isPresent(),
                 runtime);
         rollbacks = new RollbackFence(options, views, client, replicas, runtime);
-        groupFinder = new ControlGroupFinder(options, client, runtime);
-        if (roles.getRecoveredGroupIds().contains(ReplicaHost.CONTROL_GROUP_ID)) {
-            views.markControlReplicaStored();
-        }
+        recovery = new RecoveryParticipant(
+                options, views, replicas, roles, fence.getIdentity().getProcessId());
         this.seeds = SeedSurvey.create(options, channels, runtime);
     }
 
     public List<BindableService> getServices() {
-        return List.of(service, client.getReportService(), replicas.getMembershipService());
+        return List.of(
+                service,
+                recovery,
+                fence.restrictToGeneration(client.getReportService()),
+                fence.restrictToGeneration(replicas.getMembershipService()));
     }
 
     public ClusterAdmin getAdmin() {
@@ -145,7 +143,7 @@ public final class ControlAgent implements AutoCloseable {
     /**
      * Returns {@code dataService} as other nodes may call it. A cluster of one refuses them: a caller belongs to another
      * membership, whose logs and streams must not mix with this node's. Any node refuses the Raft streams of a
-     * process that does not hold its node id.
+     * process that does not hold its node id, and all calls from another generation.
      */
     public BindableService guardService(BindableService dataService) {
         boolean isRaftService = dataService instanceof ReplicationGrpc.AsyncService;
@@ -164,14 +162,10 @@ public final class ControlAgent implements AutoCloseable {
             }
         };
         boolean mayBeSingleNode = views.get().getNodeCount() <= 1;
-        return mayBeSingleNode || isRaftService
-                ? () -> ServerInterceptors.intercept(dataService, refusal)
-                : dataService;
-    }
-
-    /** Stops waiting for {@code nodeIds}. It must precede {@link #start}. */
-    public void forceRecovery(Set<Integer> nodeIds) {
-        groupFinder.forceRecovery(nodeIds);
+        return fence.restrictToGeneration(
+                mayBeSingleNode || isRaftService
+                        ? () -> ServerInterceptors.intercept(dataService, refusal)
+                        : dataService);
     }
 
     public void start() {
@@ -233,6 +227,7 @@ public final class ControlAgent implements AutoCloseable {
 
     private void pollLeader() {
         try {
+            recovery.runPendingCalls();
             findWaitingReason().ifPresentOrElse(waitingLog::warn, waitingLog::clearProblem);
             if (views.needsSingleNodeConfirmation() || failure.isDone()) {
                 return;
@@ -241,13 +236,21 @@ public final class ControlAgent implements AutoCloseable {
                 if (service.isLeading()) {
                     announcer.announceIfDue(views.get());
                 }
-                selectControlGroup();
-                replicas.openAssignedReplicas(views.get(), views.getControlFounderIds(), views.isViewConfirmed());
+                replicas.openAssignedReplicas(views.get(), views.isViewConfirmed());
+                var unused = recovery.mayEnterGeneration(service.getAnnouncedGeneration());
+                if (options.member().getRolesList().contains(Roles.GATEWAY)) {
+                    client.surveyMemoryIfDue(runtime.getMonotonicMs() - acceptedAtMs);
+                }
+                if (isLeaderSilent()) {
+                    takeovers.followClaims(nodeId -> client.tryFetchView(nodeId).isPresent());
+                }
                 views.removeConfirmedRejoins();
                 if (founding.findWaitingReason().isEmpty()) {
                     joined.complete(null);
                 }
-                replicas.deleteUnassignedReplicas(views.get());
+                if (!recovery.awaitsRecovery()) {
+                    replicas.deleteUnassignedReplicas(views.get());
+                }
                 if ((views.isViewConfirmed() || !mayHostReplicas()) && replicas.haveRejoined(views.get())) {
                     loadZones();
                     client.markRejoined();
@@ -299,45 +302,17 @@ public final class ControlAgent implements AutoCloseable {
     /** For a node without a view. Only {@code init} lets it create a control log. */
     private void openFirstControlReplica() {
         if (founding.getPhase() == FoundingStatus.Phase.PHASE_ACCEPTED) {
-            replicas.openReplica(ReplicaHost.CONTROL_GROUP_ID, views.getControlFounderIds());
+            replicas.openReplica(ReplicaHost.CONTROL_GROUP_ID, views.getAcceptedFounderIds());
         } else if (roles.getRecoveredGroupIds().contains(ReplicaHost.CONTROL_GROUP_ID)
-                && groupFinder.mayOpenLogAsFounder()) {
-            views.setControlFounderIds(options.getFounderIds());
+                && options.getFounderIds().contains(options.getNodeId())
+                && options.seedIds().stream()
+                        .allMatch(seedId -> client.tryFetchView(seedId)
+                                .filter(view -> view.getVersion() == 0)
+                                .isPresent())) {
+            // The stored log is then the only source of a view.
+
             replicas.openReplica(ReplicaHost.CONTROL_GROUP_ID, options.getFounderIds());
         }
-    }
-
-    /** Finds the initial members for a new control replica. Those in the view count only if a leader has just confirmed it. */
-    private void selectControlGroup() {
-        StateView view = views.get();
-        if (!lacksControlReplica()) {
-            return;
-        }
-        GroupPlacement group = view.getState().getControlGroup();
-        ControlGroupFinder.Result result = view.getVersion() == leaderStateVersion && !isLeaderSilent()
-                ? new ControlGroupFinder.Result(view.getState(), group.getInitialNodeIdsList())
-                : groupFinder.findGroup(group);
-        if (!result.founderIds().isEmpty()) {
-            views.setControlFounderIds(result.founderIds());
-            views.saveState();
-        }
-        if (Lineage.findForkVersion(result.newestState(), view.getState()).isEmpty()
-                && !rollbacks.refusesPlacement(result.newestState())) {
-            applyState(result.newestState());
-        }
-    }
-
-    /** Deletes a control replica whose group was created with other members than {@code expectedIds}. */
-    private void leaveOtherControlGroup(List<Integer> expectedIds) {
-        List<Integer> founderIds = views.getControlFounderIds();
-        if (!founderIds.isEmpty() && !founderIds.equals(expectedIds)) {
-            LOG.warn("Leaving the control group that nodes {} created, for that of nodes {}", founderIds, expectedIds);
-            replicas.deleteReplica(ReplicaHost.CONTROL_GROUP_ID);
-        }
-    }
-
-    private boolean lacksControlReplica() {
-        return views.getControlFounderIds().isEmpty() && replicas.isAssigned(views.get(), ReplicaHost.CONTROL_GROUP_ID);
     }
 
     private boolean isLeaderSilent() {
@@ -349,15 +324,12 @@ public final class ControlAgent implements AutoCloseable {
         ClusterState state = views.get().getState();
         Member.Builder member = options.member().toBuilder().setStopping(stopping);
         replicas.findFailures().ifPresent(member::setStorageFailures);
-        List<ReplicaReport> replicaReports = replicas.createReports(views.get(), views.getUnconfirmedGroupIds());
-        if (lacksControlReplica()) {
-            replicaReports.add(groupFinder.getReport());
-        }
+        List<ReplicaReport> replicaReports = replicas.createReports(views.get());
         OptionalDouble lateCutShare = roles.measureLateCutShare();
         ReplicaMemory memory = roles.getReplicaMemory();
+        member.setHeapBytes(memory.getHeapBytes());
         boolean areReplicasFull = RowLimits.refusesNewTrucks(memory);
         boolean hasNews = stopping
-                || offersView
                 || areReplicasFull != acceptedReport.getReplicasFull()
                 || RowLimits.refusesGrowth(memory) != RowLimits.refusesGrowth(acceptedReport.getMemory())
                 || (lateCutShare.orElse(0) > 0) != (acceptedReport.getLateCutShare() > 0)
@@ -380,7 +352,8 @@ public final class ControlAgent implements AutoCloseable {
                 .setPartitionCount(state.getVersion() == 0 ? views.get().getPartitionCount() : 0)
                 .setProcessId(identity.getProcessId())
                 .setIdentity(identity)
-                .putAllUnrecordedAddresses(service.getUnrecordedAddresses())
+                .setGenerationId(state.getGeneration().getId())
+                .setAwaitsRecovery(recovery.awaitsRecovery())
                 .addAllReplicas(replicaReports)
                 .addAllPartitionLoads(roles.getPartitionLoads())
                 .addAllZoneLoads(roles.getZoneLoads())
@@ -390,10 +363,8 @@ public final class ControlAgent implements AutoCloseable {
                 .setClock(roles.getClockReport())
                 .putAllMetrics(roles.getMetrics());
         lateCutShare.ifPresent(share -> report.setLateCutShare((float) share));
-        ReportResponse response = client.sendReport((offersView ? report.clone().setState(state) : report).build());
-        offersView &= !response.getAccepted();
+        ReportResponse response = client.sendReport(report.build());
         if (response.getRequestsState()) {
-            // That leader may have no state, so the client has selected another node for the next report.
             response = client.sendReportTo(
                     recipientId, report.clone().setState(state).build());
         }
@@ -407,6 +378,14 @@ public final class ControlAgent implements AutoCloseable {
         ClusterState state = response.hasStateSourceNodeId()
                 ? client.fetchLocalState(response.getStateSourceNodeId()).getState()
                 : response.getState();
+        if (!response.getRefusal().isEmpty()) {
+            failureLog.warn(response.getRefusal());
+            if (state.getClusterId().equals(views.getClusterId())
+                    && recovery.mayEnterGeneration(state.getGeneration())) {
+                views.storeRecoveredState(state);
+            }
+            return;
+        }
         if (response.getAccepted()
                 ? rollbacks.acceptsLeaderState(state)
                 : rollbacks.acceptsPeerView(recipientId, state)) {
@@ -425,10 +404,6 @@ public final class ControlAgent implements AutoCloseable {
         if (response.getStateVersion() > 0 && views.get().getVersion() >= response.getStateVersion()) {
             views.markViewConfirmed();
         }
-        leaderStateVersion = offersView ? 0 : response.getStateVersion();
-        if (leaderStateVersion > 0 && leaderStateVersion == views.get().getVersion()) {
-            leaveOtherControlGroup(views.get().getState().getControlGroup().getInitialNodeIdsList());
-        }
         leaderAnswerMs = runtime.getMonotonicMs();
         acceptedAtMs = runtime.getMonotonicMs();
         response.getTransfersList()
@@ -444,6 +419,9 @@ public final class ControlAgent implements AutoCloseable {
         ClusterState current = views.get().getState();
 
         if (state.getVersion() <= current.getVersion()
+                || (current.getVersion() > 0
+                        && state.getGeneration().getId()
+                                != current.getGeneration().getId())
                 || !singleNode.acceptsState(state)
                 || !canBindTo(state.getClusterId())) {
             return;
@@ -451,8 +429,7 @@ public final class ControlAgent implements AutoCloseable {
         ProcessFence.findSupersededReason(fence.getIdentity(), state).ifPresent(reason -> {
             throw new ClusterMismatchException(reason);
         });
-        offersView = StateMerge.lacksChanges(state, current);
-        if (offersView) {
+        if (PlacementClaims.hasLaterPlacement(options.getNodeId(), current, state)) {
             return;
         }
         // Before the node is a member: a sole voter, which may be control's, first needs Raft's answer from its seeds.
@@ -466,11 +443,6 @@ public final class ControlAgent implements AutoCloseable {
                         .filter(member ->
                                 member.getPeerAddress().equals(options.member().getPeerAddress()) || isLeaderSilent())
                         .isPresent()) {
-            GroupPlacement group = state.getControlGroup();
-            if (current.getVersion() == 0
-                    && !Set.copyOf(views.getControlFounderIds()).equals(Set.copyOf(StateView.getVoterNodeIds(group)))) {
-                leaveOtherControlGroup(group.getInitialNodeIdsList());
-            }
             views.publishState(state);
             views.saveState();
         } else {

@@ -5,6 +5,8 @@ import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.plan.MemoryAdmission;
+import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.ControlGrpc;
@@ -20,17 +22,24 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The client side of control. Reports find the leader, and the operator's calls follow them. */
 final class ControlClient implements ClusterAdmin {
     private static final long CALL_TIMEOUT_MS = 1500;
     private static final long DRAIN_TIMEOUT_MS = 10_000;
+
+    /** A leader's election or a lost report takes less. */
+    private static final long MEMORY_SURVEY_DELAY_MS = 2000;
+
+    /** Bounds a gateway's calls to 10 a second in a large cluster. */
+    private static final long MEMORY_SURVEY_INTERVAL_MS_PER_NODE = 100;
 
     private final NodeRuntime runtime;
     private final List<Integer> seedIds;
@@ -45,13 +54,12 @@ final class ControlClient implements ClusterAdmin {
 
     private volatile int leaderId;
 
-    /** The last leader that accepted a report, if it had no state. Reports move on, but only it knows what it waits for. */
-    private volatile OptionalInt statelessLeaderId = OptionalInt.empty();
-
     private volatile boolean rejoined;
     private volatile boolean hasLoadedZones;
     private volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
     private int nextCandidateIndex;
+    private @Nullable CompletableFuture<Observation> memorySurvey;
+    private long nextMemorySurveyMs = Long.MIN_VALUE;
 
     /** The control hosts in another node's view, which count until this node has a view. */
     private List<Integer> hintedControlIds = List.of();
@@ -98,18 +106,32 @@ final class ControlClient implements ClusterAdmin {
                     ? response.getClusterLoad()
                     : clusterLoad.toBuilder().clearLag().build();
         }
-        if (response.getAccepted()) {
-            statelessLeaderId = response.getStateVersion() == 0 ? OptionalInt.of(leaderId) : OptionalInt.empty();
-        }
         if (response.hasLeaderNodeId()) {
             if (!response.getLeaderPeerAddress().isEmpty()) {
                 views.addAddressHint(response.getLeaderNodeId(), response.getLeaderPeerAddress());
             }
             leaderId = response.getLeaderNodeId();
-        } else if (!response.getAccepted() || (response.getStateVersion() == 0 && isOutsideControlGroup(leaderId))) {
+        } else if (!response.getAccepted()) {
             selectNextCandidate();
         }
         return response;
+    }
+
+    /** Keeps the limits on memory current while no control leader has answered for {@code silenceMs}. Does not block. One thread only. */
+    void surveyMemoryIfDue(long silenceMs) {
+        ClusterState state = views.get().getState();
+        if (silenceMs
+                < Math.max(MEMORY_SURVEY_DELAY_MS, 2 * Observation.computeReportIntervalMs(state.getMembersCount()))) {
+            memorySurvey = null;
+        } else if (memorySurvey != null && memorySurvey.isDone()) {
+            clusterLoad = MemoryAdmission.applyLimits(clusterLoad.toBuilder(), state, memorySurvey.join())
+                    .build();
+            memorySurvey = null;
+        } else if (memorySurvey == null && runtime.getMonotonicMs() >= nextMemorySurveyMs) {
+            nextMemorySurveyMs =
+                    runtime.getMonotonicMs() + MEMORY_SURVEY_INTERVAL_MS_PER_NODE * state.getMembersCount();
+            memorySurvey = reports.surveyReports(state);
+        }
     }
 
     ReportResponse sendReportTo(int nodeId, NodeReport report) {
@@ -132,16 +154,19 @@ final class ControlClient implements ClusterAdmin {
         return createStub(nodeId, CALL_TIMEOUT_MS).getLocalState(LocalStateRequest.getDefaultInstance());
     }
 
-    Future<LocalStateResponse> startStateFetch(int nodeId) {
-        return ControlGrpc.newFutureStub(channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS))
-                .withDeadline(runtime.createDeadline(Duration.ofMillis(CALL_TIMEOUT_MS)))
-                .getLocalState(LocalStateRequest.getDefaultInstance());
+    /** Returns the view of {@code nodeId}, or empty if that node does not answer. */
+    Optional<ClusterState> tryFetchView(int nodeId) {
+        try {
+            return Optional.of(fetchLocalState(nodeId).getState());
+        } catch (StatusRuntimeException e) {
+            return Optional.empty();
+        }
     }
 
     @Override
     public CompletableFuture<StatusResponse> getStatus() {
         return CompletableFuture.supplyAsync(
-                        () -> createStub(statelessLeaderId.orElse(leaderId), CALL_TIMEOUT_MS)
+                        () -> createStub(leaderId, CALL_TIMEOUT_MS)
                                 .getClusterStatus(StatusRequest.getDefaultInstance()),
                         runtime::startVirtualThread)
                 .thenCompose(this::completeStatus)
@@ -201,12 +226,6 @@ final class ControlClient implements ClusterAdmin {
 
     void markRejoined() {
         rejoined = true;
-    }
-
-    /** Such a leader belongs to a new group of empty founders, and the group of the view may still be running. */
-    private boolean isOutsideControlGroup(int nodeId) {
-        List<Integer> hostIds = getControlHostIds();
-        return !hostIds.isEmpty() && !hostIds.contains(nodeId);
     }
 
     /** Lets a node without a view report to the control group of {@code state}, which its seeds may not know. */

@@ -14,7 +14,10 @@ import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,8 +26,14 @@ final class ControlLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ControlLeader.class);
     private static final int ASSESSMENTS_PER_ROUND = 5;
 
+    /** How long the status names a node whose report was refused. */
+    private static final long REFUSAL_RETENTION_MS = 10_000;
+
+    private record Refusal(String problem, long expiryMs) {}
+
     private final NodeRuntime runtime;
     private final ControlOptions options;
+    private final ViewStore views;
     private final ControlStateMachine stateMachine;
     private final Replica<Boolean> replica;
     private final long term;
@@ -33,7 +42,10 @@ final class ControlLeader {
     private final ClusterBootstrap bootstrap;
     private final ReportTable reports;
 
-    private final ViewOffers offers = new ViewOffers();
+    /** The highest version in the view of a member, which ignores states up to that. */
+    private final LongAccumulator maxViewVersion = new LongAccumulator(Math::max, 0);
+
+    private final Map<Integer, Refusal> refusalsByNode = new ConcurrentSkipListMap<>();
 
     private final LoadAssessor assessor = new LoadAssessor();
     private volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
@@ -54,6 +66,7 @@ final class ControlLeader {
 
         this.options = options;
         this.bootstrap = new ClusterBootstrap(options, views, runtime);
+        this.views = views;
         this.stateMachine = stateMachine;
         this.replica = replica;
         this.term = term;
@@ -67,7 +80,11 @@ final class ControlLeader {
 
     /** Must precede the first report, so that every confirmed view on a restored copy has forked from the later history. */
     void beginEpoch() {
-        ClusterState state = stateMachine.getState();
+        ClusterState stored = stateMachine.getState();
+        ClusterState view = views.get().getState();
+        // Only a recovery gives a node a later generation than its control log has.
+        ClusterState state =
+                view.getGeneration().getNumber() > stored.getGeneration().getNumber() ? view : stored;
         if (state.getVersion() > 0) {
             commitState(state.toBuilder().setVersion(state.getVersion() + 1).build());
         }
@@ -84,6 +101,17 @@ final class ControlLeader {
                     .asRuntimeException();
         }
         int senderId = report.getMember().getNodeId();
+        if (report.getStateVersion() > 0
+                && report.getGenerationId() != state.getGeneration().getId()) {
+            return refuseReport(
+                            senderId,
+                            report.getAwaitsRecovery()
+                                    ? GroupProblems.describeAwaitedRecovery(senderId)
+                                    : "Node %d and control are from before and after a recovery. Give the node an empty data_dir, and keep the old one."
+                                            .formatted(senderId))
+                    .setState(state)
+                    .build();
+        }
         if (report.getChecksHistory()) {
             return createHistoryVerdict(report, state).build();
         }
@@ -100,18 +128,12 @@ final class ControlLeader {
                 && (state.getVersion() == 0 ? options.isConfiguredAlone() : state.getMembersCount() == 1)) {
             throw SingleNodeGuard.createRefusal(options.getNodeId());
         }
-        boolean requestsState = state.getVersion() == 0
-                ? bootstrap.inspectReport(report)
-                : report.getStateVersion() > state.getVersion();
-        if (state.getVersion() > 0 && report.hasState()) {
-            offers.addOffer(senderId, report.getState());
-        }
-        Optional<ReportResponse> deferral = findAdmissionDeferral(report, state);
+        Optional<ReportResponse> deferral = findDeferral(report, state);
         if (deferral.isPresent()) {
             return deferral.get();
         }
+        refusalsByNode.remove(senderId);
         return reports.acceptReport(report, state, runtime.getMonotonicMs()).toBuilder()
-                .setRequestsState(requestsState)
                 .setClusterLoad(clusterLoad)
                 .build();
     }
@@ -141,12 +163,20 @@ final class ControlLeader {
             bootstrap.findFirstState(observation.getLiveReports(), nowMs).ifPresent(this::commitState);
             return;
         }
-        if (commitMerge(state, offers.mergeOffers(state, observation, nowMs))) {
+        if (maxViewVersion.get() > state.getVersion()) {
+            LOG.warn(
+                    "Skipping from state version {} past version {} of a node's view",
+                    state.getVersion(),
+                    maxViewVersion);
+            commitState(state.toBuilder()
+                    .setVersion(maxViewVersion.get() + 1)
+                    .setSkipBaseVersion(state.getVersion())
+                    .build());
             return;
         }
         Planner.Decision decision = planner.planNextState(state, observation);
         reports.queueTransfers(decision.transfers());
-        ClusterState next = ViewOffers.recordConfirmations(state, decision.state(), observation);
+        ClusterState next = PlacementClaims.recordConfirmations(state, decision.state(), observation);
         if (next.getVersion() != state.getVersion()) {
             commitChange(state, next);
         }
@@ -158,6 +188,10 @@ final class ControlLeader {
                         state, reports.createObservation(runtime.getMonotonicMs(), state.getMembersCount()))
                 .setControlLeader(options.getNodeId())
                 .addAllProblems(state.getVersion() == 0 ? List.of(bootstrap.getObstacle()) : List.of())
+                .addAllProblems(refusalsByNode.values().stream()
+                        .filter(refusal -> runtime.getMonotonicMs() < refusal.expiryMs())
+                        .map(Refusal::problem)
+                        .toList())
                 .build();
     }
 
@@ -183,35 +217,51 @@ final class ControlLeader {
     }
 
     /**
-     * A node that brings replicas is admitted only once its view fits {@code state}. Until then the members do not know its
-     * address, so a log of an abandoned history cannot pass the rejoin gate.
+     * A node is heard only once its view fits {@code state}. Until then a member counts as silent. The members do not know
+     * the address of any other node, so a log of an abandoned history cannot pass the rejoin gate.
      */
-    private Optional<ReportResponse> findAdmissionDeferral(NodeReport report, ClusterState state) {
-        int senderId = report.getMember().getNodeId();
-        if (state.getVersion() == 0
-                || report.getStateVersion() == 0
-                || report.getReplicasCount() == 0
-                || StateView.findMember(state, senderId).isPresent()) {
+    private Optional<ReportResponse> findDeferral(NodeReport report, ClusterState state) {
+        if (state.getVersion() == 0 || report.getStateVersion() == 0) {
             return Optional.empty();
         }
-        if (!report.hasState()) {
-            return Optional.of(ReportResponse.newBuilder()
-                    .setLeaderNodeId(options.getNodeId())
-                    .setRequestsState(true)
+        int senderId = report.getMember().getNodeId();
+        ReportResponse.Builder response = ReportResponse.newBuilder().setLeaderNodeId(options.getNodeId());
+        boolean bringsReplicas = report.getReplicasCount() > 0
+                && StateView.findMember(state, senderId).isEmpty();
+        if (bringsReplicas && !report.hasState()) {
+            return Optional.of(response.setRequestsState(true).build());
+        }
+        if (PlacementClaims.hasLaterPlacement(report, state)
+                || (bringsReplicas
+                        && !PlacementClaims.listClaimedGroups(senderId, report.getState(), state)
+                                .isEmpty())) {
+            String problem =
+                    "Node %d has a later placement than control. If control runs on old disks, run 'skyline recover' with all nodes that have replicas. After a rollback, give the node its earlier data_dir or an empty one."
+                            .formatted(senderId);
+            return Optional.of(response.mergeFrom(
+                            refuseReport(senderId, problem).build())
+                    .mergeFrom(
+                            bringsReplicas
+                                    ? createHistoryVerdict(report, state).build()
+                                    : ReportResponse.getDefaultInstance())
                     .build());
         }
-        if (ViewOffers.listClaimedGroups(senderId, report.getState(), state).isEmpty()) {
-            return Optional.empty();
+        if (report.getStateVersion() > state.getVersion()) {
+            maxViewVersion.accumulate(report.getStateVersion());
+            return Optional.of(response.build());
         }
-        return Optional.of(createHistoryVerdict(report, state)
-                .setLeaderNodeId(options.getNodeId())
-                .build());
+        return Optional.empty();
+    }
+
+    private ReportResponse.Builder refuseReport(int senderId, String problem) {
+        refusalsByNode.put(senderId, new Refusal(problem, runtime.getMonotonicMs() + REFUSAL_RETENTION_MS));
+        return ReportResponse.newBuilder().setRefusal(problem);
     }
 
     /** Returns a response that ends the sender if the view in {@code report} is of an abandoned history. */
     private ReportResponse.Builder createHistoryVerdict(NodeReport report, ClusterState state) {
         ReportResponse.Builder response = ReportResponse.newBuilder();
-        if (ViewOffers.isAbandoned(
+        if (PlacementClaims.isAbandoned(
                 report.getMember().getNodeId(),
                 report.getState(),
                 state,
@@ -220,19 +270,6 @@ final class ControlLeader {
                     "This node joined after the copies from which the other nodes were restored. Keep data_dir, which may hold the only copy of later updates. Restore their later data directories, or give this node another data_dir");
         }
         return response;
-    }
-
-    /** Returns whether the state has changed. */
-    private boolean commitMerge(ClusterState state, ClusterState merged) {
-        if (merged.getVersion() == state.getVersion()) {
-            return false;
-        }
-        commitChange(state, merged);
-        LOG.warn(
-                "State version {} lacked changes of a node's view. Version {} has them",
-                state.getVersion(),
-                merged.getVersion());
-        return true;
     }
 
     private void commitChange(ClusterState before, ClusterState after) {

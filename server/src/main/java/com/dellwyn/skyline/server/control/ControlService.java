@@ -11,6 +11,7 @@ import com.dellwyn.skyline.server.proto.ConfirmSingleNodeRequest;
 import com.dellwyn.skyline.server.proto.ControlGrpc;
 import com.dellwyn.skyline.server.proto.FoundingStatus;
 import com.dellwyn.skyline.server.proto.FoundingStatusRequest;
+import com.dellwyn.skyline.server.proto.Generation;
 import com.dellwyn.skyline.server.proto.LeaderAnnouncement;
 import com.dellwyn.skyline.server.proto.LeaderAnnouncementResponse;
 import com.dellwyn.skyline.server.proto.LocalStateRequest;
@@ -26,7 +27,6 @@ import io.grpc.stub.StreamObserver;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ScheduledExecutorService;
@@ -46,20 +46,23 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private final NodeRuntime runtime;
     private final ControlOptions options;
     private final ViewStore views;
-    private final UnrecordedAddresses unrecordedAddresses = new UnrecordedAddresses();
+    private final AddressTakeover takeovers;
     private final FoundingParticipant founding;
     private final SingleNodeGuard singleNode;
     private final ScheduledExecutorService leaderThread;
     private volatile @Nullable LocalReplica localReplica;
     private volatile @Nullable ControlLeader leader;
     private volatile OptionalInt contactNodeId = OptionalInt.empty();
+    private volatile Generation announcedGeneration = Generation.getDefaultInstance();
 
     ControlService(
             ControlOptions options,
             ViewStore views,
             FoundingParticipant founding,
             SingleNodeGuard singleNode,
+            AddressTakeover takeovers,
             NodeRuntime runtime) {
+        this.takeovers = takeovers;
         this.founding = founding;
         this.singleNode = singleNode;
         this.runtime = runtime;
@@ -95,13 +98,13 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
         return contactNodeId;
     }
 
-    Map<Integer, String> getUnrecordedAddresses() {
-        return unrecordedAddresses.getAddressesByNode(views.get(), runtime.getMonotonicMs());
+    /** Returns the latest generation whose control leader has announced itself to this node. */
+    Generation getAnnouncedGeneration() {
+        return announcedGeneration;
     }
 
     void onReplicaDeleted() {
         localReplica = null;
-        views.setControlFounderIds(List.of());
     }
 
     @Override
@@ -125,7 +128,6 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
                 () -> LocalStateResponse.newBuilder()
                         .setListsMember(listsMember)
                         .setState(listsMember ? ClusterState.getDefaultInstance() : view.getState())
-                        .addAllControlFounderIds(views.getControlFounderIds())
                         .build());
     }
 
@@ -133,6 +135,10 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     public void announceLeader(LeaderAnnouncement request, StreamObserver<LeaderAnnouncementResponse> observer) {
         respond(observer, () -> {
             singleNode.checkCaller(request.getNodeId(), request.getClusterId());
+            if (request.getClusterId().equals(views.getClusterId())
+                    && request.getGeneration().getNumber() > announcedGeneration.getNumber()) {
+                announcedGeneration = request.getGeneration();
+            }
             if (!hasState()) {
                 recordContact(request.getNodeId(), request.getPeerAddress(), request.getClusterId());
             }
@@ -185,9 +191,10 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
                         || views.get().findMember(sender.getNodeId()).isPresent())) {
             recordContact(sender.getNodeId(), sender.getPeerAddress(), report.getClusterId());
         }
-        ProcessFence.findSupersededReason(report.getIdentity(), state).ifPresent(response::setSupersededReason);
-        if (response.getSupersededReason().isEmpty()) {
-            unrecordedAddresses.recordSender(report.getMember(), views.get(), runtime.getMonotonicMs());
+        if (report.getStateVersion() == 0
+                || report.getGenerationId() == state.getGeneration().getId()) {
+            ProcessFence.findSupersededReason(report.getIdentity(), state)
+                    .ifPresentOrElse(response::setSupersededReason, () -> takeovers.inspectReport(report));
         }
         LocalReplica local = localReplica;
         OptionalInt leaderId = local != null

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 
 /**
  * The replicated state of the control group. A command is a whole {@link ClusterState}, which applies only if it has
- * the next version or merges a view into the current one, so a decision that was made from an older state is discarded. The getters are thread-safe.
+ * the next version, skips from the current one, or begins a later generation. So a decision that was made from an older state is discarded. The getters are thread-safe.
  */
 final class ControlStateMachine implements StateMachine<Boolean> {
     static final long NOT_LEADER = -1;
@@ -27,7 +27,7 @@ final class ControlStateMachine implements StateMachine<Boolean> {
     @Override
     public Boolean apply(long index, byte[] command) {
         ClusterState next = parseState(command);
-        if (state.getVersion() > 0 && next.getVersion() != state.getVersion() + 1 && !isMerge(next)) {
+        if (state.getVersion() > 0 && next.getVersion() != state.getVersion() + 1 && !isSkip(next)) {
             return false;
         }
         state = next;
@@ -55,8 +55,9 @@ final class ControlStateMachine implements StateMachine<Boolean> {
         leaderTerm = NOT_LEADER;
     }
 
-    private boolean isMerge(ClusterState next) {
-        return next.getMergeBaseVersion() == state.getVersion() && next.getVersion() > state.getVersion();
+    private boolean isSkip(ClusterState next) {
+        return (next.getSkipBaseVersion() == state.getVersion() && next.getVersion() > state.getVersion())
+                || next.getGeneration().getNumber() > state.getGeneration().getNumber();
     }
 
     private static ClusterState parseState(byte[] bytes) {

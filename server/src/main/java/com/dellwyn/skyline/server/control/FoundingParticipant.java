@@ -53,7 +53,7 @@ final class FoundingParticipant {
                     .setPhase(phase)
                     .setClusterId(views.getClusterId())
                     .addAllFounderNodeIds(
-                            phase == Phase.PHASE_ACCEPTED ? views.getControlFounderIds() : options.getFounderIds())
+                            phase == Phase.PHASE_ACCEPTED ? views.getAcceptedFounderIds() : options.getFounderIds())
                     .setPartitionCount(views.get().getPartitionCount())
                     .setMemberCount(views.get().getNodeCount())
                     .setRefusal(phase == Phase.PHASE_EMPTY ? findRefusal().orElse("") : "");
@@ -102,7 +102,7 @@ final class FoundingParticipant {
             }
             return state.getInitializing() ? Phase.PHASE_INITIALIZING : Phase.PHASE_CREATED;
         }
-        if (views.hasAcceptedCluster()) {
+        if (!views.getAcceptedFounderIds().isEmpty()) {
             return Phase.PHASE_ACCEPTED;
         }
         return views.getClusterId().isEmpty() ? Phase.PHASE_EMPTY : Phase.PHASE_JOINING;

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
 import com.dellwyn.skyline.server.proto.StorageFailures;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
@@ -16,33 +17,25 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Explains to an operator which nodes keep groups from working, and what to do. Groups with one cause share a line. */
 final class GroupProblems {
+    static final String RECOVERY_ADVICE =
+            "run 'skyline recover' with the surviving nodes, which can lose acknowledged updates.";
+
     private final Observation observation;
     private final Map<String, SortedSet<Integer>> groupIdsByProblem = new LinkedHashMap<>();
 
-    /** The nodes that run, but seem silent because the others dial their former address. */
-    private final Map<Integer, String> newAddressesByNode = new TreeMap<>();
-
     private GroupProblems(Observation observation) {
         this.observation = observation;
-        observation.getLiveReports().forEach(report -> newAddressesByNode.putAll(report.getUnrecordedAddressesMap()));
-        // A process that still answers at the former address keeps the node id.
-        newAddressesByNode
-                .entrySet()
-                .removeIf(entry -> observation
-                        .findReport(entry.getKey())
-                        .filter(report -> !report.getMember().getPeerAddress().equals(entry.getValue()))
-                        .isPresent());
     }
 
     static List<String> describeProblems(ClusterState state, Observation observation) {
         GroupProblems problems = new GroupProblems(observation);
-        problems.inspectAddresses(state.getControlGroup());
         for (Member member : state.getMembersList()) {
             // A stalled disk also stops the node's reports, and a sole control replica cannot commit its own failure.
             problems.inspectStorage(observation
@@ -53,6 +46,7 @@ final class GroupProblems {
         for (NodeReport report : observation.getLiveReports()) {
             report.getReplicasList().forEach(replica -> problems.inspectReplica(report.getMember(), replica));
         }
+        problems.inspectRecovery(state.getPartitionsCount());
         problems.inspectGroup(state.getControlGroup());
         state.getPartitionsList().forEach(problems::inspectGroup);
         return problems.groupIdsByProblem.entrySet().stream()
@@ -62,26 +56,31 @@ final class GroupProblems {
                 .toList();
     }
 
-    /** A restarted replica must hear from every voter, so a restart while one is down only stops more partitions. */
-    private void inspectAddresses(GroupPlacement controlGroup) {
-        if (observation.findLeader(ReplicaHost.CONTROL_GROUP_ID).isPresent()) {
-            return;
+    static String describeAwaitedRecovery(int nodeId) {
+        return "Replicas of node %d wait for 'skyline recover', because its data_dir has the file %s."
+                .formatted(nodeId, RecoveryParticipant.SIGNAL_FILE_NAME);
+    }
+
+    private void inspectRecovery(int partitionCount) {
+        observation.getLiveReports().stream()
+                .filter(NodeReport::getAwaitsRecovery)
+                .forEachOrdered(report -> groupIdsByProblem.put(
+                        describeAwaitedRecovery(report.getMember().getNodeId()), new TreeSet<>()));
+        List<PartitionLoad> loads = IntStream.range(0, partitionCount)
+                .mapToObj(observation::findPartitionLoad)
+                .flatMap(Optional::stream)
+                .toList();
+        long repairingCount = loads.stream().filter(PartitionLoad::getRepairing).count();
+        if (repairingCount > 0) {
+            groupIdsByProblem.put(
+                    "A recovery is in progress: %d of %d partitions serve, and %d compare their trucks with the others."
+                            .formatted(loads.size() - repairingCount, partitionCount, repairingCount),
+                    new TreeSet<>());
         }
-        SortedSet<Integer> voterIds = new TreeSet<>(StateView.getPossibleVoterNodeIds(controlGroup));
-        List<Integer> downIds = voterIds.stream().filter(this::isNodeDown).toList();
-        String advice = downIds.isEmpty()
-                ? "Add it with that address to the seeds of the other control nodes, and restart them."
-                : "Start or reconnect %s first.".formatted(formatNodes(downIds));
-        voterIds.stream()
-                .filter(newAddressesByNode::containsKey)
-                .forEachOrdered(nodeId -> groupIdsByProblem.put(
-                        "Node %d runs at the new address %s, which only a control leader can record. %s"
-                                .formatted(nodeId, newAddressesByNode.get(nodeId), advice),
-                        new TreeSet<>()));
     }
 
     private boolean isNodeDown(int nodeId) {
-        return observation.findReport(nodeId).isEmpty() && !newAddressesByNode.containsKey(nodeId);
+        return observation.findReport(nodeId).isEmpty();
     }
 
     private void inspectStorage(Member member) {
@@ -112,9 +111,9 @@ final class GroupProblems {
         } else if (replica.getDamagedNodeIdsCount() > 0) {
             addProblem(
                     replica.getGroupId(),
-                    "The disk is corrupt or empty on %s. Restore the data directory, or restart node %d with --force-recovery-without=, which can lose acknowledged updates."
-                            .formatted(formatNodes(new TreeSet<>(replica.getDamagedNodeIdsList())), nodeId));
-        } else if (!awaitedIds.isEmpty() && !mayNeedForcedRecovery(replica)) {
+                    "The disk is corrupt or empty on %s. Restore the data directory, or %s"
+                            .formatted(formatNodes(new TreeSet<>(replica.getDamagedNodeIdsList())), RECOVERY_ADVICE));
+        } else if (!awaitedIds.isEmpty() && !mayNeedRecovery(replica)) {
             addProblem(
                     replica.getGroupId(),
                     "A replica of node %d must hear from %s. Start or reconnect it."
@@ -122,12 +121,8 @@ final class GroupProblems {
         } else if (!awaitedIds.isEmpty()) {
             addProblem(
                     replica.getGroupId(),
-                    "Node %d has restarted and must hear from %s. Start or reconnect it. If it is gone for good, restart node %d with --force-recovery-without=%s, which can lose acknowledged updates."
-                            .formatted(
-                                    nodeId,
-                                    formatNodes(awaitedIds),
-                                    nodeId,
-                                    Joiner.on(',').join(awaitedIds)));
+                    "Node %d has restarted and must hear from %s. Start or reconnect it. If it is gone for good, %s"
+                            .formatted(nodeId, formatNodes(awaitedIds), RECOVERY_ADVICE));
         } else if (replica.getStalled()
                 && !FailedReplicas.isReplicaDown(member, replica.getGroupId())
                 && observation.findLeader(replica.getGroupId()).isPresent()) {
@@ -145,7 +140,7 @@ final class GroupProblems {
     }
 
     /** A group with a leader removes a lost voter itself, and a node that still reports is not lost. */
-    private boolean mayNeedForcedRecovery(ReplicaReport replica) {
+    private boolean mayNeedRecovery(ReplicaReport replica) {
         return observation.findLeader(replica.getGroupId()).isEmpty()
                 && replica.getAwaitedNodeIdsList().stream().allMatch(this::isNodeDown);
     }
@@ -159,7 +154,8 @@ final class GroupProblems {
         if (observation.findLeader(group.getGroupId()).isEmpty() && 2 * downIds.size() >= voterIds.size()) {
             addProblem(
                     group.getGroupId(),
-                    "There is no majority without %s. Start or reconnect it.".formatted(formatNodes(downIds)));
+                    "There is no majority without %s. Start or reconnect it. If it is gone for good, %s"
+                            .formatted(formatNodes(downIds), RECOVERY_ADVICE));
         } else if (group.getSuspendedNodeIdsCount() > 0) {
             addProblem(
                     group.getGroupId(),

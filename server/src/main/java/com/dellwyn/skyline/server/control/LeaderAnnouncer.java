@@ -36,6 +36,7 @@ final class LeaderAnnouncer {
         nextAnnouncementMs = runtime.getMonotonicMs() + INTERVAL.toMillis();
         LeaderAnnouncement announcement = LeaderAnnouncement.newBuilder()
                 .setClusterId(view.getClusterId())
+                .setGeneration(view.getState().getGeneration())
                 .setNodeId(options.getNodeId())
                 .setPeerAddress(options.member().getPeerAddress())
                 .build();

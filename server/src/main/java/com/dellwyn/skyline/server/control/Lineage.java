@@ -30,11 +30,6 @@ public final class Lineage {
                 : appendEpoch(state, state.getVersion(), epochId);
     }
 
-    /** Returns {@code view} as a descendant of any later versions, which a control group that restores it has lost. */
-    static ClusterState recordLostVersions(ClusterState view) {
-        return appendEpoch(view, view.getVersion() + 1, UNKNOWN_EPOCH_ID);
-    }
-
     /** Returns the fields of {@code state} that {@link #findForkVersion} reads. */
     static ClusterState extractEpochs(ClusterState state) {
         return ClusterState.newBuilder()
@@ -72,18 +67,13 @@ public final class Lineage {
                         >= state.getEpochsList().getLast().getFirstVersion();
     }
 
-    /** Returns whether the partition {@code groupId} has worked at a placement of {@code state} since {@code other} forked. */
-    static boolean isConfirmedAfterFork(ClusterState state, int groupId, ClusterState other) {
-        return findForkVersion(state, other).stream()
-                .anyMatch(forkVersion -> state.getConfirmedVersionsOrDefault(groupId, 0) >= forkVersion);
-    }
-
-    /** Returns false only if the group is new. The versions that a control restore has lost may have recorded a leader. */
+    /** Returns false only if the group is new. The versions that a control restore before 0.7.0 has lost may have recorded a leader. */
     public static boolean mayHaveHadLeader(StateView view, int groupId) {
-        return view.getPlacement(groupId).getGeneration() > 0
-                || (groupId != ReplicaHost.CONTROL_GROUP_ID
-                        && view.getState().getEpochsList().stream()
-                                .anyMatch(epoch -> epoch.getId() == UNKNOWN_EPOCH_ID));
+        return groupId == ReplicaHost.CONTROL_GROUP_ID
+                ? view.getVersion() > 0
+                : view.getPlacement(groupId).getGeneration() > 0
+                        || view.getState().getEpochsList().stream()
+                                .anyMatch(epoch -> epoch.getId() == UNKNOWN_EPOCH_ID);
     }
 
     private static long getEpochId(ClusterState state, long version) {

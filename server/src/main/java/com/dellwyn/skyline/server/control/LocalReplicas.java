@@ -6,8 +6,10 @@ import com.dellwyn.skyline.server.control.plan.FailedReplicas;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.GroupRebuild;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.Membership;
+import com.dellwyn.skyline.server.proto.ReplicaLog;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
 import com.dellwyn.skyline.server.proto.StorageFailures;
 import com.dellwyn.skyline.server.replication.Replica;
@@ -33,6 +35,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,8 @@ final class LocalReplicas {
 
     /** Well above the time that the copy of a large partition takes. */
     static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final Duration RECOVERY_STEP_TIMEOUT = Duration.ofSeconds(20);
 
     private final int nodeId;
     private final LocalRoles roles;
@@ -123,6 +128,52 @@ final class LocalReplicas {
                 .allMatch(answer -> answer != null && answer.getLogIndex() == 0 && !answer.getConfirmed());
     }
 
+    /** Returns whether a stored replica has neither started nor failed yet. */
+    boolean isStarting() {
+        return !openFailures.keySet().containsAll(unopenedGroupIds)
+                || replicas.values().stream()
+                        .anyMatch(replica -> replica.getMembershipIndex().isEmpty() && replica.getFailure() == null);
+    }
+
+    /** Returns false only if no replica has anything but what an empty one has. */
+    boolean mayHaveEntries() {
+        return isStarting()
+                || describeLogs().stream().anyMatch(log -> log.getLast().getIndex() > 0);
+    }
+
+    /** Omits the replicas that have not started. Blocks. */
+    List<ReplicaLog> describeLogs() {
+        return awaitAll(replicas.values().stream()
+                .filter(replica -> replica.getMembershipIndex().isPresent())
+                .map(Replica::describeLog)
+                .toList());
+    }
+
+    /** Continues each group from the local log, with its voters in {@code view}. Blocks until that is synced. */
+    void rebuildGroups(List<GroupRebuild> rebuilds, StateView view) {
+        var unused = awaitAll(rebuilds.stream()
+                .map(rebuild -> findReplica(rebuild.getGroupId())
+                        .orElseThrow(() -> Status.UNAVAILABLE
+                                .withDescription(openFailures.get(rebuild.getGroupId()))
+                                .asRuntimeException())
+                        .rebuildGroup(
+                                rebuild.getTerm(), StateView.getVoterNodeIds(view.getPlacement(rebuild.getGroupId()))))
+                .toList());
+    }
+
+    private <T> List<T> awaitAll(List<CompletableFuture<T>> results) {
+        CompletableFuture<Void> all = CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
+        runtime.failOnTimeout(all, RECOVERY_STEP_TIMEOUT);
+        try {
+            all.join();
+        } catch (CompletionException e) {
+            throw Status.UNAVAILABLE
+                    .withDescription("its replicas do not answer: " + e.getCause())
+                    .asRuntimeException();
+        }
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+
     boolean hasControlReplica() {
         return replicas.containsKey(ReplicaHost.CONTROL_GROUP_ID);
     }
@@ -161,22 +212,15 @@ final class LocalReplicas {
     }
 
     /**
-     * Also opens the stored replicas that {@code view} does not assign, because their groups may still need them. The
-     * control replica stays closed while {@code controlFounderIds} is empty. A partition is founded only if
+     * Also opens the stored replicas that {@code view} does not assign, because their groups may still need them.
+     * A partition is founded only if
      * {@code isViewConfirmed}, because a view from before its first leader can be of any age.
      */
-    void openAssignedReplicas(StateView view, List<Integer> controlFounderIds, boolean isViewConfirmed) {
+    void openAssignedReplicas(StateView view, boolean isViewConfirmed) {
         for (int groupId = ReplicaHost.CONTROL_GROUP_ID; groupId < view.getPartitionCount(); groupId++) {
-            boolean mayCreate = isViewConfirmed
-                    || groupId == ReplicaHost.CONTROL_GROUP_ID
-                    || Lineage.mayHaveHadLeader(view, groupId);
+            boolean mayCreate = isViewConfirmed || Lineage.mayHaveHadLeader(view, groupId);
             if ((mayCreate && isAssigned(view, groupId)) || unopenedGroupIds.contains(groupId)) {
-                List<Integer> initialNodeIds = groupId == ReplicaHost.CONTROL_GROUP_ID
-                        ? controlFounderIds
-                        : view.getPlacement(groupId).getInitialNodeIdsList();
-                if (!initialNodeIds.isEmpty()) {
-                    openOrRecordFailure(groupId, initialNodeIds);
-                }
+                openOrRecordFailure(groupId, view.getPlacement(groupId).getInitialNodeIdsList());
                 leavingMembers.put(
                         groupId,
                         view.getPlacement(groupId).getLeavingNodeIdsList().stream()
@@ -244,7 +288,7 @@ final class LocalReplicas {
         }
     }
 
-    void deleteReplica(int groupId) {
+    private void deleteReplica(int groupId) {
         if (groupId == ReplicaHost.CONTROL_GROUP_ID) {
             controlService.onReplicaDeleted();
         }
@@ -304,7 +348,7 @@ final class LocalReplicas {
         return true;
     }
 
-    List<ReplicaReport> createReports(StateView view, Set<Integer> unconfirmedGroupIds) {
+    List<ReplicaReport> createReports(StateView view) {
         List<ReplicaReport> reports = new ArrayList<>();
         replicas.forEach((groupId, replica) -> reports.add(ReplicaReport.newBuilder()
                 .setGroupId(groupId)
@@ -313,7 +357,8 @@ final class LocalReplicas {
                 .addAllAwaitedNodeIds(replica.getAwaitedNodeIds())
                 .addAllDamagedNodeIds(replica.getDamagedNodeIds())
                 .setAbandoned(replica.isAbandoned())
-                .setUnconfirmed(unconfirmedGroupIds.contains(groupId))
+                .setPlacementGeneration(
+                        isAssigned(view, groupId) ? view.getPlacement(groupId).getGeneration() : 0)
                 .setSnapshotFailure(Objects.requireNonNullElse(replica.getSnapshotFailure(), ""))
                 .setStalled(checkStalled(view.getPlacement(groupId), replica))
                 .addAllMemberNodeIds(

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the control agent needs from the rest of its node. Called from one thread, which may block briefly. */
@@ -24,6 +25,9 @@ public interface LocalRoles {
     Set<Integer> getRecoveredGroupIds();
 
     void deleteReplica(int groupId);
+
+    /** Keeps the groups that {@code isPaused} selects out of Raft, until the next call. */
+    void pauseGroups(IntPredicate isPaused);
 
     /** Throws unless a new replica of {@code partition}, which has none here, could create its files. */
     void checkStorageWritable(int partition) throws IOException;

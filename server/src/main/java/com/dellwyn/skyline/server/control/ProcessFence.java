@@ -2,9 +2,9 @@ package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterState;
-import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ProcessIdentity;
 import com.dellwyn.skyline.server.transport.PeerChannels;
+import io.grpc.BindableService;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -12,6 +12,7 @@ import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.MetadataUtils;
 import java.util.Optional;
@@ -30,15 +31,17 @@ public final class ProcessFence {
     private final ControlOptions options;
     private final ViewStore views;
     private final long processId;
+    private final GenerationFence generations;
 
     /** {@code processId} must be random for each process. */
     public ProcessFence(ControlOptions options, ViewStore views, long processId) {
         this.options = options;
         this.views = views;
         this.processId = processId;
+        generations = new GenerationFence(options.getNodeId(), views);
     }
 
-    /** Returns {@code channels} with this process's identity in each call of the consensus lane. */
+    /** Returns {@code channels} with the generation in each call, and this process's identity in those of the consensus lane. */
     public PeerChannels addIdentityHeader(PeerChannels channels) {
         ClientInterceptor writer = new ClientInterceptor() {
             @Override
@@ -50,9 +53,16 @@ public final class ProcessFence {
                 return MetadataUtils.newAttachHeadersInterceptor(headers).interceptCall(method, callOptions, next);
             }
         };
-        return (nodeId, lane) -> lane == PeerChannels.Lane.CONSENSUS
-                ? ClientInterceptors.intercept(channels.getChannel(nodeId, lane), writer)
-                : channels.getChannel(nodeId, lane);
+        return (nodeId, lane) -> {
+            Channel channel = ClientInterceptors.intercept(
+                    channels.getChannel(nodeId, lane), generations.createClientInterceptor(nodeId));
+            return lane == PeerChannels.Lane.CONSENSUS ? ClientInterceptors.intercept(channel, writer) : channel;
+        };
+    }
+
+    /** Returns {@code service} for the callers of this node's generation only. */
+    BindableService restrictToGeneration(BindableService service) {
+        return () -> ServerInterceptors.intercept(service, generations);
     }
 
     ProcessIdentity getIdentity() {
@@ -84,9 +94,8 @@ public final class ProcessFence {
             return Optional.of("Node %d is no member, and its view is from another history".formatted(callerId));
         }
         return findSupersededReason(caller, view.getState())
-                .or(() -> views.get()
-                        .findMember(callerId)
-                        .map(Member::getPeerAddress)
+                .or(() -> view.findMember(callerId)
+                        .flatMap(_ -> views.findPeerAddress(callerId))
                         .filter(address -> !address.equals(caller.getPeerAddress())
                                 && address.equals(options.configuredAddresses().getOrDefault(callerId, address)))
                         .map(address -> "node_id %d is in use at %s".formatted(callerId, address)));

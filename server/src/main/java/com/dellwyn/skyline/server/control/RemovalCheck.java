@@ -40,7 +40,7 @@ final class RemovalCheck {
         return nowMs >= deadlineMs;
     }
 
-    /** Any control group with a leader supersedes an earlier one, since it merges what the views know. */
+    /** Any control group with a leader supersedes an earlier one, whose state the views can replace. */
     boolean isRemovalProven(int groupId) {
         // A copy, because calls complete on other threads meanwhile.
         Map<Integer, Membership> answers = new TreeMap<>();

@@ -27,7 +27,7 @@ final class ReportExchange extends ReportsGrpc.ReportsImplBase {
     private final NodeRuntime runtime;
     private final PeerChannels channels;
     private volatile @Nullable ReceivedReport localReport;
-    private @Nullable CompletableFuture<StatusResponse> survey;
+    private @Nullable CompletableFuture<Observation> survey;
     private long surveyStartMs;
 
     ReportExchange(PeerChannels channels, NodeRuntime runtime) {
@@ -55,19 +55,23 @@ final class ReportExchange extends ReportsGrpc.ReportsImplBase {
         observer.onCompleted();
     }
 
+    CompletableFuture<StatusResponse> surveyNodes(ClusterState state) {
+        return surveyReports(state).thenApply(observation -> buildStatus(state, observation));
+    }
+
     /** Asks every member of {@code state}. Callers share one survey per report interval, which bounds the traffic. */
-    synchronized CompletableFuture<StatusResponse> surveyNodes(ClusterState state) {
+    synchronized CompletableFuture<Observation> surveyReports(ClusterState state) {
         long nowMs = runtime.getMonotonicMs();
         if (survey == null
                 || (survey.isDone()
                         && nowMs - surveyStartMs >= Observation.computeReportIntervalMs(state.getMembersCount()))) {
             surveyStartMs = nowMs;
-            survey = CompletableFuture.supplyAsync(() -> collectStatus(state), runtime::startVirtualThread);
+            survey = CompletableFuture.supplyAsync(() -> collectReports(state), runtime::startVirtualThread);
         }
         return survey.copy();
     }
 
-    private StatusResponse collectStatus(ClusterState state) {
+    private Observation collectReports(ClusterState state) {
         long startMs = runtime.getMonotonicMs();
         var calls = state.getMembersList().stream()
                 .map(member -> ReportsGrpc.newFutureStub(
@@ -80,7 +84,10 @@ final class ReportExchange extends ReportsGrpc.ReportsImplBase {
                         .filter(Objects::nonNull)
                         .map(latest -> new ReceivedReport(latest.getReport(), startMs - latest.getAgeMs(), startMs))
                         .toList();
-        var observation = new Observation(runtime.getMonotonicMs(), startMs, state.getMembersCount(), reports);
+        return new Observation(runtime.getMonotonicMs(), startMs, state.getMembersCount(), reports);
+    }
+
+    private static StatusResponse buildStatus(ClusterState state, Observation observation) {
         StatusResponse.Builder status = StatusBuilder.buildStatus(state, observation);
         // Nobody updates the state's flags without a control leader.
         status.getNodesBuilderList().forEach(node -> node.setAlive(node.hasReportAgeMs()));

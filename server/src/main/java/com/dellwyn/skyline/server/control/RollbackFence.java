@@ -12,8 +12,10 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -69,6 +71,7 @@ final class RollbackFence {
         try {
             ClusterState state = client.fetchLocalState(nodeId).getState();
             return state.getVersion() == 0
+                    || !isOwnGeneration(state)
                     || (isLeaderSilent
                             && acceptsLeaderState(state)
                             && !replicas.contradictsPlacement(state, views.get()));
@@ -157,6 +160,7 @@ final class RollbackFence {
                         .setMember(options.member())
                         .setClusterId(view.getClusterId())
                         .setStateVersion(view.getVersion())
+                        .setGenerationId(view.getGeneration().getId())
                         .setState(view)
                         .setChecksHistory(true)
                         .build();
@@ -174,13 +178,18 @@ final class RollbackFence {
         }
     }
 
+    private boolean isOwnGeneration(ClusterState state) {
+        return state.getGeneration().getId()
+                == views.get().getState().getGeneration().getId();
+    }
+
     private boolean isKnownNode(int nodeId) {
         StateView view = views.get();
         return view.getVersion() == 0 || view.findMember(nodeId).isPresent();
     }
 
     /**
-     * A control group on old disks has forked too, and merges the views. This node knows most of its voters as control
+     * A control group on old disks has forked too. This node knows most of its voters as control
      * hosts. Fewer are not enough, because later nodes that have a majority can still list a restored node as a voter.
      */
     private boolean hasKnownControlMajority(ClusterState state) {
@@ -206,7 +215,7 @@ final class RollbackFence {
 
     /**
      * Returns whether {@code state} may be of an abandoned history, and has moved a partition that may have acknowledged
-     * updates here without control. That history has a control group of its own, or a restored one has merged it.
+     * updates here without control. That history has a control group of its own.
      */
     boolean refusesPlacement(ClusterState state) {
         StateView view = views.get();
@@ -217,12 +226,13 @@ final class RollbackFence {
                 .filter(groupId -> hasMovedWithoutReplica(view.getPlacement(groupId), state.getPartitions(groupId)))
                 .toList();
         boolean isRefused = !movedGroupIds.isEmpty()
-                && (state.getMergeBaseVersion() >= view.getVersion()
-                        || !(hasKnownControlGroup(state) || continuesConfirmedEpoch(state)))
-                && !onlyAddsEmptyReplicas(state, movedGroupIds);
+                && !hasKnownControlGroup(state)
+                && !continuesConfirmedEpoch(state)
+                && !onlyAddsEmptyReplicas(state, movedGroupIds)
+                && !haveOtherHostsFollowed(state, movedGroupIds);
         if (isRefused) {
             refusalLog.warn(
-                    "This node has run on a restored copy, and does not follow a state that has moved partitions %s, which may have acknowledged updates here. Keep data_dir, which may hold their only copy. After a rollback, start the other restored nodes, and stop the later ones. Otherwise start the new hosts of those partitions. %s"
+                    "This node has run on a restored copy, and does not follow a state that has moved partitions %s, which may have acknowledged updates here. Keep data_dir, which may hold their only copy. After a rollback, start the other restored nodes, and stop the later ones. Otherwise start the former and the new hosts of those partitions. %s"
                             .formatted(movedGroupIds, REJOIN_ADVICE));
         }
         return isRefused;
@@ -264,6 +274,32 @@ final class RollbackFence {
                 .filter(member -> addedIdsByGroup.values().stream().anyMatch(ids -> ids.contains(member.getNodeId())))
                 .forEach(member -> views.addAddressHint(member.getNodeId(), member.getPeerAddress()));
         return replicas.areRemoteReplicasEmpty(addedIdsByGroup);
+    }
+
+    /**
+     * An update that was acknowledged here is also on another host, which has stored the same record of its rejoin. So if
+     * all other hosts have followed the moves, their groups have taken that update along.
+     */
+    private boolean haveOtherHostsFollowed(ClusterState state, List<Integer> groupIds) {
+        Map<Integer, Optional<ClusterState>> viewsByNode = new HashMap<>();
+        return groupIds.stream().map(views.get()::getPlacement).allMatch(known -> {
+            List<Integer> otherIds = StateView.getHostNodeIds(known).stream()
+                    .filter(nodeId -> nodeId != options.getNodeId())
+                    .toList();
+            return StateView.getVoterNodeIds(known).size() > 1
+                    && otherIds.stream()
+                            .allMatch(nodeId -> viewsByNode
+                                    .computeIfAbsent(nodeId, client::tryFetchView)
+                                    .filter(view -> view.getClusterId().equals(state.getClusterId())
+                                            && Lineage.findForkVersion(view, state)
+                                                    .isEmpty()
+                                            && !listAddedHosts(known, view.getPartitions(known.getGroupId()))
+                                                    .isEmpty()
+                                            && view.getPartitions(known.getGroupId())
+                                                            .getGeneration()
+                                                    > known.getGeneration())
+                                    .isPresent());
+        });
     }
 
     private static List<Integer> listAddedHosts(GroupPlacement known, GroupPlacement offered) {

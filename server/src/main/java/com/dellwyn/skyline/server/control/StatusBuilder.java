@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.control.plan.MemoryAdmission;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.control.plan.ReplicaCapacity;
 import com.dellwyn.skyline.server.proto.ClusterState;
@@ -46,6 +47,10 @@ final class StatusBuilder {
                                                 ? " and updates that enlarge a truck"
                                                 : "",
                                         report.getMember().getNodeId())));
+        MemoryAdmission.listFullSilentNodeIds(state, observation)
+                .forEach(nodeId -> status.addProblems(
+                        "New trucks are refused, because the silent node %d would have no memory for them. Start it with a higher heap_mb, or add a node and drain it."
+                                .formatted(nodeId)));
         observation.getLiveReports().stream()
                 .filter(report -> report.getZoneLoadsList().stream()
                         .anyMatch(load -> load.getLacksMemory()

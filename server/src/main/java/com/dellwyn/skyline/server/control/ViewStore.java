@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,9 +54,11 @@ public final class ViewStore implements Supplier<ClusterView> {
 
     private volatile boolean isViewConfirmed;
     private volatile StateView view;
-    private volatile List<Integer> controlFounderIds;
-    private volatile boolean hasControlReplica;
-    private volatile boolean hasAcceptedCluster;
+    private volatile List<Integer> acceptedFounderIds = List.of();
+
+    /** See {@link StoredState#getTakenOverMembersList}. */
+    private volatile List<Member> takenOverMembers;
+
     private volatile boolean isSingleNodeConfirmed;
     private volatile Set<Integer> suspendedGroupIds = Set.of();
 
@@ -69,7 +72,7 @@ public final class ViewStore implements Supplier<ClusterView> {
             throw new ClusterMismatchException("node_id is %d, but %s belongs to node %d"
                     .formatted(nodeId, dataDirectory, stored.get().getNodeId()));
         }
-        controlFounderIds = stored.map(StoredState::getControlFounderIdsList).orElse(List.of());
+        takenOverMembers = stored.map(StoredState::getTakenOverMembersList).orElse(List.of());
         stored.map(StoredState::getUnconfirmedGroupIdsList).ifPresent(unconfirmedGroupIds::addAll);
         savedGroupIds = Set.copyOf(unconfirmedGroupIds);
         Optional<ClusterState> state = stored.map(StoredState::getState);
@@ -77,8 +80,7 @@ public final class ViewStore implements Supplier<ClusterView> {
                 dataDirectory, file, state.map(ClusterState::getClusterId).orElse(""));
         isSingleNodeConfirmed = stored.map(StoredState::getSingleNodeConfirmed).orElse(false);
         if (state.isPresent() && state.get().getVersion() == 0) {
-            hasAcceptedCluster = true;
-            hasControlReplica = true;
+            acceptedFounderIds = stored.orElseThrow().getControlFounderIdsList();
         } else {
             state.ifPresent(this::publishState);
         }
@@ -96,28 +98,41 @@ public final class ViewStore implements Supplier<ClusterView> {
 
     public Optional<String> findPeerAddress(int peerId) {
         return view.findMember(peerId)
-                .map(Member::getPeerAddress)
+                .map(member -> takenOverMembers.stream()
+                        .filter(moved -> moved.getNodeId() == peerId && moved.getProcessId() == member.getProcessId())
+                        .findFirst()
+                        .orElse(member)
+                        .getPeerAddress())
                 .or(() -> Optional.ofNullable(addressHints.get(peerId)));
     }
 
-    /** Returns the initial members of the group of this node's control replica, or empty if it has none. */
-    List<Integer> getControlFounderIds() {
-        List<Integer> founderIds = controlFounderIds;
-        if (!hasControlReplica) {
-            return List.of();
-        }
-        return founderIds.isEmpty() ? view.getState().getControlGroup().getInitialNodeIdsList() : founderIds;
+    Path getDataDirectory() {
+        return Objects.requireNonNull(file.getParent());
     }
 
-    /** Records that this node opens a control replica, or with an empty list that it has deleted it. */
-    void setControlFounderIds(List<Integer> founderIds) {
-        controlFounderIds = founderIds;
-        hasControlReplica = !founderIds.isEmpty();
+    /** Makes {@code address} that of the member {@code peerId}, durably, until control records another process for it. */
+    synchronized void storeTakenOverAddress(int peerId, String address) {
+        List<Member> members = Stream.concat(
+                        takenOverMembers.stream().filter(member -> member.getNodeId() != peerId),
+                        view.findMember(peerId).stream()
+                                .map(member -> member.toBuilder()
+                                        .setPeerAddress(address)
+                                        .build()))
+                .toList();
+        writeFile(createStoredState(unconfirmedGroupIds).clearTakenOverMembers().addAllTakenOverMembers(members));
+        takenOverMembers = members;
     }
 
-    /** Records that an earlier process has left a control replica on disk. */
-    void markControlReplicaStored() {
-        hasControlReplica = true;
+    /** Replaces the view by that of a recovery, which supersedes every earlier record. Returns after the sync. */
+    synchronized void storeRecoveredState(ClusterState state) {
+        checkState(state);
+        binding.bindTo(state.getClusterId());
+        writeFile(createStoredState(List.of()).setState(state).clearTakenOverMembers());
+        unconfirmedGroupIds.clear();
+        savedGroupIds = Set.of();
+        takenOverMembers = List.of();
+        suspendedGroupIds = Set.of();
+        publishState(state);
     }
 
     /** Returns whether a group has suspended this node, and has not confirmed its return as a voter. */
@@ -159,9 +174,9 @@ public final class ViewStore implements Supplier<ClusterView> {
                 || !StateView.getHostNodeIds(view.getPlacement(groupId)).contains(nodeId);
     }
 
-    /** Returns whether this founder has accepted its cluster id from {@code init}, and had no view when it last started. */
-    boolean hasAcceptedCluster() {
-        return hasAcceptedCluster;
+    /** Returns the founders that this node has accepted from {@code init}, unless it has had a view at a start since. */
+    List<Integer> getAcceptedFounderIds() {
+        return acceptedFounderIds;
     }
 
     /** Makes an empty node a founder of {@code clusterId}, durably. Returns false if the node has a cluster id. */
@@ -174,8 +189,7 @@ public final class ViewStore implements Supplier<ClusterView> {
                 .setState(ClusterState.newBuilder().setClusterId(clusterId))
                 .addAllControlFounderIds(founderIds));
         binding.bindTo(clusterId);
-        setControlFounderIds(founderIds);
-        hasAcceptedCluster = true;
+        acceptedFounderIds = founderIds;
         return true;
     }
 
@@ -226,7 +240,7 @@ public final class ViewStore implements Supplier<ClusterView> {
                         .formatted(partitionCount, state.getPartitionsCount()));
     }
 
-    void publishState(ClusterState state) {
+    private void checkState(ClusterState state) {
         if (state.getFormatVersion() != Planner.FORMAT_VERSION) {
             throw new ClusterMismatchException(
                     "The cluster state has format version %d, but this program reads version %d"
@@ -235,6 +249,10 @@ public final class ViewStore implements Supplier<ClusterView> {
         findPartitionMismatch(view.getPartitionCount(), state).ifPresent(reason -> {
             throw new ClusterMismatchException(reason);
         });
+    }
+
+    void publishState(ClusterState state) {
+        checkState(state);
         binding.bindTo(state.getClusterId());
         view = new StateView(state);
         // A node that was suspended does not find its removal in its own log.
@@ -261,7 +279,7 @@ public final class ViewStore implements Supplier<ClusterView> {
     private StoredState.Builder createStoredState(Collection<Integer> groupIds) {
         return StoredState.newBuilder()
                 .setState(view.getState())
-                .addAllControlFounderIds(getControlFounderIds())
+                .addAllTakenOverMembers(takenOverMembers)
                 .addAllUnconfirmedGroupIds(groupIds)
                 .setSingleNodeConfirmed(isSingleNodeConfirmed);
     }

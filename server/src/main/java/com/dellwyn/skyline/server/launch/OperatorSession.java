@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.launch;
 
 import com.dellwyn.skyline.server.control.ClusterInitializer;
+import com.dellwyn.skyline.server.control.ClusterRecoverer;
 import com.dellwyn.skyline.server.control.ControlOptions;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.node.Versions;
@@ -13,6 +14,9 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -24,6 +28,7 @@ public final class OperatorSession implements AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
     private final ControlOptions options;
+    private final Map<Integer, String> addressesByNode;
     private final PeerNetwork network;
 
     /** Dials the addresses that the node of {@code config} would dial. */
@@ -31,7 +36,8 @@ public final class OperatorSession implements AutoCloseable {
         this(config, config.toControlOptions().configuredAddresses());
     }
 
-    OperatorSession(NodeConfig config, Map<Integer, String> addressesByNode) {
+    OperatorSession(NodeConfig config, Map<Integer, String> knownAddresses) {
+        addressesByNode = new ConcurrentHashMap<>(knownAddresses);
         options = config.toControlOptions();
         network = new PeerNetwork(
                 new PeerIdentity(
@@ -55,6 +61,11 @@ public final class OperatorSession implements AutoCloseable {
                 options.getFounderIds(),
                 network,
                 SystemRuntime.INSTANCE);
+    }
+
+    /** {@code output} receives the lines that say what the recovery does. */
+    public ClusterRecoverer createRecoverer(SortedSet<Integer> nodeIds, Consumer<String> output) {
+        return new ClusterRecoverer(nodeIds, addressesByNode, network, SystemRuntime.INSTANCE, output);
     }
 
     /**

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a node serves on its peer port for the data path: replication, partitions and zones. */
@@ -124,8 +125,9 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         return services;
     }
 
-    public void forceRecovery(Set<Integer> lostNodeIds) {
-        raftHost.forceRecovery(lostNodeIds);
+    @Override
+    public void pauseGroups(IntPredicate isPaused) {
+        raftHost.pauseGroups(isPaused);
     }
 
     @Override

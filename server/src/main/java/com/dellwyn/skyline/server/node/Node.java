@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -44,12 +43,8 @@ final class Node implements AutoCloseable {
         this.settings = config.getSettings();
     }
 
-    /**
-     * Starts the roles and then blocks. It ends only by an exception, when the node cannot go on.
-     *
-     * @param lostNodeIds if present, recovery is forced without these nodes
-     */
-    void run(Optional<Set<Integer>> lostNodeIds) throws IOException {
+    /** Starts the roles and then blocks. It ends only by an exception, when the node cannot go on. */
+    void run() throws IOException {
         ClassArchiveBuilder.startIfNeeded(resources);
         config.checkExposure();
         NodeSecurity security = resources.addResource(new NodeSecurity(config));
@@ -85,11 +80,9 @@ final class Node implements AutoCloseable {
                         metrics.getRegistry(),
                         metrics::summarizeMeters,
                         warmup::isRunning)));
-        lostNodeIds.ifPresent(roles::forceRecovery);
         resources.addResource(gatewayResources);
         ControlAgent agent =
                 resources.addResource(new ControlAgent(controlOptions, views, fence, channels, roles, runtime));
-        lostNodeIds.ifPresent(agent::forceRecovery);
         List<BindableService> services = new ArrayList<>(roles.getServices());
         services.addAll(agent.getServices());
         network.startServer(

@@ -10,18 +10,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** The entry point of a node process. SIGTERM shuts the node down cleanly. */
 public final class NodeMain {
     private static final String INSECURE_FLAG = "--insecure";
-    private static final String RECOVERY_FLAG = "--force-recovery-without=";
-    private static final String USAGE =
-            "The arguments are: CONFIG_FILE [%s] [%sID,...]".formatted(INSECURE_FLAG, RECOVERY_FLAG);
+    private static final String USAGE = "The arguments are: CONFIG_FILE [%s]".formatted(INSECURE_FLAG);
 
     private NodeMain() {}
 
@@ -43,16 +37,9 @@ public final class NodeMain {
         }
         Path configFile = Path.of(arguments.getFirst()).toAbsolutePath();
         NodeSettings.Builder settings = NodeConfig.readSettings(configFile).toBuilder();
-        Optional<Set<Integer>> lostNodeIds = Optional.empty();
         for (String flag : arguments.subList(1, arguments.size())) {
             if (flag.equals(INSECURE_FLAG)) {
                 settings.setInsecure(true);
-            } else if (flag.matches(RECOVERY_FLAG + "(\\d{1,6}(,\\d{1,6})*)?")) {
-                lostNodeIds = Optional.of(Pattern.compile("\\d+")
-                        .matcher(flag)
-                        .results()
-                        .map(match -> Integer.valueOf(match.group()))
-                        .collect(Collectors.toSet()));
             } else {
                 throw new ConfigException("'%s' is not a valid argument. %s".formatted(flag, USAGE));
             }
@@ -64,7 +51,7 @@ public final class NodeMain {
         };
         Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
         CompilerThrottle.INSTANCE.startIfSupported();
-        node.run(lostNodeIds);
+        node.run();
     }
 
     private static void exitWithError(Throwable error) {

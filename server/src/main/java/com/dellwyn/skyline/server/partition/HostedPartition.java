@@ -27,6 +27,7 @@ import com.dellwyn.skyline.server.proto.partition.Capture;
 import com.dellwyn.skyline.server.proto.partition.Claims;
 import com.dellwyn.skyline.server.proto.partition.ClaimsRequest;
 import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.ExpirePositions;
 import com.dellwyn.skyline.server.proto.partition.Restart;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
@@ -395,9 +396,12 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                         hasServed,
                         Sequences.deriveBase(environment.views().get().getClusterId(), partition),
                         comparison.getTimeMs());
-        if (restart.isPresent()) {
+        // An empty first entry draws the sequence base, which a restored copy would otherwise draw again.
+        if (restart.isPresent() || state.getSequence() == 0) {
             leaderTasks.startPreparation(() -> {
-                commitCommand(Command.newBuilder().setRestart(restart.get()));
+                commitCommand(restart.map(Command.newBuilder()::setRestart)
+                        .orElseGet(
+                                () -> Command.newBuilder().setExpirePositions(ExpirePositions.getDefaultInstance())));
                 getReplica().getExecutor().execute(() -> advancePhase(term));
             });
         } else {

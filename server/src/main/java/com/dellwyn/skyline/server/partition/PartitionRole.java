@@ -16,6 +16,7 @@ import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.proto.ClockReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ReplicaMemory;
+import com.dellwyn.skyline.server.replication.Incarnations;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -146,7 +147,7 @@ public final class PartitionRole implements AutoCloseable {
                 runtime,
                 partitions.values().stream()
                         .filter(hosted -> hosted.getLeaderTerm() != HostedPartition.NOT_LEADER)
-                        .map(hosted -> hosted.readLocal(state -> measureLoad(hosted.getPartition(), state)))
+                        .map(hosted -> hosted.readLocal(state -> measureLoad(hosted, state)))
                         .toList(),
                 LOAD_TIMEOUT);
     }
@@ -194,10 +195,11 @@ public final class PartitionRole implements AutoCloseable {
         return byteCount + snapshotByteCount;
     }
 
-    private PartitionLoad measureLoad(int partition, PartitionState state) {
+    private PartitionLoad measureLoad(HostedPartition hosted, PartitionState state) {
         PartitionLoad.Builder load = PartitionLoad.newBuilder()
-                .setPartition(partition)
+                .setPartition(hosted.getPartition())
                 .setSequence(state.getSequence())
+                .setRepairing(state.getRestarts().isRepairDue(Incarnations.getIncarnation(hosted.getLeaderTerm())))
                 .setTruckCount(state.getTrucks().getTruckCount());
         for (byte[] row : state.getTrucks().sampleTrucks(SAMPLE_COUNT, runtime.getRandom())) {
             load.addSampleLatE7(TruckRecord.getLatE7(row, 0))

@@ -17,11 +17,13 @@ import com.dellwyn.skyline.server.proto.partition.StepRequest;
 import com.dellwyn.skyline.server.proto.partition.StepResponse;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -32,7 +34,13 @@ final class RemoteLeaders implements RemotePartitions {
 
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(6);
 
+    /** Above the timeouts of the calls themselves. */
+    private static final Duration BATCH_TIMEOUT = Duration.ofMinutes(1);
+
     private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Overlapping calls share their fsyncs and messages. */
+    private static final int MAX_PARALLEL_CALL_COUNT = 32;
 
     private final int nodeId;
     private final NodeRuntime runtime;
@@ -106,6 +114,18 @@ final class RemoteLeaders implements RemotePartitions {
         }
         return leaders.callLeader(request.getPartition(), stub -> stub.commitStep(request))
                 .response();
+    }
+
+    @Override
+    public <T> List<T> callPartitions(List<Integer> partitions, IntFunction<T> call) {
+        List<T> results = new ArrayList<>();
+        for (List<Integer> batch : Lists.partition(partitions, MAX_PARALLEL_CALL_COUNT)) {
+            batch.stream()
+                    .map(partition -> Tasks.startBlocking(runtime, () -> call.apply(partition)))
+                    .toList()
+                    .forEach(result -> results.add(Tasks.awaitResult(runtime, result, BATCH_TIMEOUT)));
+        }
+        return results;
     }
 
     Claims readClaims(ClaimsRequest request) {

@@ -6,7 +6,7 @@ import java.util.Comparator;
 /** Helpers for log positions. */
 public final class Positions {
     /** Raft's order of logs: the one with the greater last position is more up to date. */
-    static final Comparator<RaftPosition> ORDER =
+    public static final Comparator<RaftPosition> ORDER =
             Comparator.comparingInt(RaftPosition::getTerm).thenComparingLong(RaftPosition::getIndex);
 
     public static final RaftPosition ZERO = RaftPosition.getDefaultInstance();

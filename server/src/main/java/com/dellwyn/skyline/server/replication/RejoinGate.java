@@ -9,8 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * FENCED      -> CATCHING_UP  every node that may rely on this replica has reported since this start
  * CATCHING_UP -> CAUGHT_UP    the local log has reached the log floor
- * CATCHING_UP -> FENCED       an operator declares a node lost, so that its report no longer counts
+ * FENCED      -> CATCHING_UP  a recovery has chosen this log for its group
  * </pre>
  *
  * A fenced replica takes no part in Raft. Afterwards it behaves as if it had voted in the highest reported term and
@@ -88,10 +86,7 @@ public final class RejoinGate {
     private final Set<Integer> expiredNodeIds = new HashSet<>();
     private @Nullable Search search;
     private Phase phase = Phase.FENCED;
-    private Set<Integer> lostNodeIds = Set.of();
     private List<Integer> seedNodeIds = List.of();
-    private boolean lossAccepted;
-    private boolean isReconstructible;
     private boolean hasExisted;
     private int termFloor;
     private RaftPosition logFloor = Positions.ZERO;
@@ -113,7 +108,7 @@ public final class RejoinGate {
                 || reports.containsKey(nodeId)
                 || findRequiredNodeIds().contains(nodeId)
                 || history.findWitnessNodeIds().contains(nodeId);
-        if (isTrusted && !lostNodeIds.contains(nodeId)) {
+        if (isTrusted) {
             reports.put(nodeId, report);
             absentNodeIds.remove(nodeId);
             expiredNodeIds.remove(nodeId);
@@ -137,11 +132,6 @@ public final class RejoinGate {
         seedNodeIds = nodeIds;
     }
 
-    /** Declares that the group's state is rebuilt from elsewhere, so that a majority of empty disks needs no operator. */
-    public void markReconstructible() {
-        isReconstructible = true;
-    }
-
     /** Sets whether the group is known to have had a leader, so that empty disks on all voters are a loss. */
     public void setExisted(boolean hasExisted) {
         this.hasExisted = hasExisted;
@@ -151,13 +141,10 @@ public final class RejoinGate {
         return history;
     }
 
-    /** Stops waiting for {@code nodeIds}, and for what only they or a corrupt disk held. */
-    public void acceptLoss(Set<Integer> nodeIds) {
-        lossAccepted = true;
-        lostNodeIds = nodeIds.stream().filter(nodeId -> nodeId != localNodeId).collect(Collectors.toSet());
-        if (reports.keySet().removeAll(lostNodeIds) && phase == Phase.CATCHING_UP) {
-            phase = Phase.FENCED;
-        }
+    /** Leaves the fenced phase without any report, because a recovery has made the local log the group's in {@code term}. */
+    public void unfenceAsSource(int term) {
+        phase = Phase.CATCHING_UP;
+        termFloor = term;
     }
 
     /**
@@ -206,21 +193,18 @@ public final class RejoinGate {
                     .filter(nodeId -> nodeId != localNodeId && !placements.containsKey(nodeId))
                     .forEach(awaited::add);
         }
-        awaited.removeAll(lostNodeIds);
         return List.copyOf(awaited);
     }
 
-    /** Returns the voters whose disks are corrupt or empty if they are a majority and no operator has accepted that. */
+    /** Returns the voters whose disks are corrupt or empty, if they are a majority and no recovery has just accepted that. */
     public List<Integer> getDamagedMajority() {
-        return lossAccepted ? List.of() : findDamagedMajority();
-    }
-
-    private List<Integer> findDamagedMajority() {
         Report best = findBestVoterReport();
+        if (best != null && Incarnations.isRecoveryTerm(best.last().getTerm())) {
+            return List.of();
+        }
         List<Integer> voterNodeIds =
                 needsNewLog() ? getPlacement(localNodeId) : best == null ? List.of() : best.voterNodeIds();
-        boolean countsBlankDisks = !isReconstructible
-                && (hasExisted || (best != null && best.last().getIndex() > 0));
+        boolean countsBlankDisks = hasExisted || (best != null && best.last().getIndex() > 0);
         List<Integer> damagedNodeIds = voterNodeIds.stream()
                 .filter(nodeId -> reports.containsKey(nodeId)
                         && (countsBlankDisks
@@ -228,22 +212,6 @@ public final class RejoinGate {
                                 : reports.get(nodeId).damaged()))
                 .toList();
         return isMajority(damagedNodeIds, voterNodeIds) ? damagedNodeIds : List.of();
-    }
-
-    /**
-     * Returns the voters with which a forced recovery must start a new log, or none. An empty log has the group's first
-     * members, which may have left since. Each replica writes the same entries, because their views agree.
-     */
-    public List<Integer> findVotersOfNewLog() {
-        if (!lossAccepted || phase != Phase.FENCED) {
-            return List.of();
-        }
-        List<Integer> placedNodeIds = getPlacement(localNodeId);
-        boolean isDue = needsNewLog()
-                && getAwaitedNodeIds().isEmpty()
-                && reports.keySet().stream()
-                        .allMatch(nodeId -> getPlacement(nodeId).equals(placedNodeIds));
-        return isDue ? placedNodeIds : List.of();
     }
 
     private boolean needsNewLog() {
@@ -257,7 +225,6 @@ public final class RejoinGate {
 
     private boolean hasLostEveryLog() {
         return hasExisted
-                && !isReconstructible
                 && reports.values().stream().allMatch(report -> report.last().getIndex() == 0);
     }
 
@@ -276,9 +243,9 @@ public final class RejoinGate {
             return "the group's other nodes have never had this node as a voter, so its log is from a history that a restore of their disks has abandoned";
         }
         if (needsNewLog()) {
-            return "no node has the group's log; restore their data or force recovery";
+            return "no node has the group's log; restore their data or run 'skyline recover'";
         }
-        return lossAccepted ? null : findDataLoss();
+        return findDataLoss();
     }
 
     /** Leaves the fenced phase if possible. The caller must then raise its term to {@link #getTermFloor}. */
@@ -290,11 +257,6 @@ public final class RejoinGate {
         termFloor = Math.max(
                 termFloor,
                 reports.values().stream().mapToInt(Report::term).max().orElse(0));
-        if (lossAccepted && (findDataLoss() != null || !hasLeaderWithUnfencedMajority())) {
-            termFloor = Math.max(
-                    termFloor,
-                    Incarnations.computeNextFirstTerm(computeLogFloor().getTerm()));
-        }
         setLogFloor(computeLogFloor());
         return true;
     }
@@ -368,34 +330,28 @@ public final class RejoinGate {
      * from before the local replica's promotion may have been restored, and confirms nothing.
      */
     private boolean isConfirmedNonVoter() {
-        return streamConfirmedLeaders(voter -> !voter.unverified())
+        return streamConfirmedLeaders()
                 .anyMatch(leader ->
                         !leader.voterNodeIds().contains(localNodeId) && !history.precedesLocalReplica(leader));
     }
 
-    /** A fenced voter may have an old disk, and have forgotten a later term that it shared only with a lost node. */
-    private boolean hasLeaderWithUnfencedMajority() {
-        return streamConfirmedLeaders(voter -> !voter.fenced()).findAny().isPresent();
-    }
-
-    /** Returns the leaders of which a majority of voters satisfies {@code isReliable} and knows no later term. */
-    private Stream<Report> streamConfirmedLeaders(Predicate<Report> isReliable) {
+    /** Returns the leaders of which a majority of voters is verified and knows no later term. */
+    private Stream<Report> streamConfirmedLeaders() {
         return reports.values().stream()
                 .filter(leader -> leader.ledTerm() != 0 && leader.ledTerm() == leader.term())
                 .filter(leader -> isMajority(
                         leader.voterNodeIds().stream()
                                 .map(reports::get)
-                                .filter(voter ->
-                                        voter != null && isReliable.test(voter) && voter.term() <= leader.term())
+                                .filter(voter -> voter != null && !voter.unverified() && voter.term() <= leader.term())
                                 .toList(),
                         leader.voterNodeIds()));
     }
 
     private @Nullable String findDataLoss() {
-        List<Integer> damagedNodeIds = findDamagedMajority();
+        List<Integer> damagedNodeIds = getDamagedMajority();
         if (!damagedNodeIds.isEmpty()) {
             return "nodes " + damagedNodeIds
-                    + " have an empty disk or found corruption on it, so acknowledged writes may be lost; restore their data or force recovery";
+                    + " have an empty disk or found corruption on it, so acknowledged writes may be lost; restore their data or run 'skyline recover'";
         }
         Report local = reports.get(localNodeId);
         boolean hasLostOnlyLog = local != null
@@ -405,7 +361,7 @@ public final class RejoinGate {
                                 && report.last().getIndex() >= getMembers().index()
                                 && report.commitIndex() > local.last().getIndex());
         return hasLostOnlyLog
-                ? "this node is the only voter, and its log lacks committed entries; restore its data or force recovery"
+                ? "this node is the only voter, and its log lacks committed entries; restore its data or run 'skyline recover'"
                 : null;
     }
 

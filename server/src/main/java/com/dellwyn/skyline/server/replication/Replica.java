@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.replication;
 
+import com.dellwyn.skyline.server.proto.ReplicaLog;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -69,4 +70,13 @@ public interface Replica<R> {
     CompletableFuture<Void> changeMembers(List<Integer> nodeIds);
 
     CompletableFuture<Void> transferLeadership(int nodeId);
+
+    /** Completes once the replica has started, which a failure can prevent. */
+    CompletableFuture<ReplicaLog> describeLog();
+
+    /**
+     * On a paused replica, commits the whole local log, and then {@code voterNodeIds} as the membership in {@code term}.
+     * Completes after the sync. Entries that only other logs have are lost, so only an operator may decide this.
+     */
+    CompletableFuture<Void> rebuildGroup(int term, List<Integer> voterNodeIds);
 }

@@ -1,8 +1,10 @@
 package com.dellwyn.skyline.server.transport;
 
+import com.dellwyn.skyline.engine.certificate.CertifiedFleet.Listener;
 import com.dellwyn.skyline.server.proto.ControlGrpc;
 import com.dellwyn.skyline.server.proto.HandshakeGrpc;
 import com.dellwyn.skyline.server.proto.NodeIdentity;
+import com.dellwyn.skyline.server.proto.RecoveryGrpc;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.google.common.cache.CacheBuilder;
 import io.grpc.CallOptions;
@@ -109,14 +111,14 @@ final class PeerVerifier implements ServerInterceptor {
         return findClusterRefusal(serviceName, caller);
     }
 
-    /** Founders replicate the control group before any has an id. Every other node obtains its id from control. */
+    /** An empty node obtains its id from control, and an operator's command has none. */
     private @Nullable String findClusterRefusal(String serviceName, NodeIdentity caller) {
         String clusterId = identity.clusterId().get();
         if (caller.getClusterId().equals(clusterId)) {
             return null;
         }
         if (clusterId.isEmpty() || caller.getClusterId().isEmpty()) {
-            return serviceName.equals(ControlGrpc.SERVICE_NAME)
+            return serviceName.equals(ControlGrpc.SERVICE_NAME) || serviceName.equals(RecoveryGrpc.SERVICE_NAME)
                     ? null
                     : "Node %d has not joined the cluster yet"
                             .formatted(clusterId.isEmpty() ? identity.nodeId() : caller.getNodeId());

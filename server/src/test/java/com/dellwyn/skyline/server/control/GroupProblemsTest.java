@@ -34,8 +34,8 @@ final class GroupProblemsTest {
 
         assertThat(describeProblems(GroupPlacement.newBuilder().addAllTargetNodeIds(List.of(1, 2, 3)), reports))
                 .singleElement()
-                .matches(problem -> problem.contains("must hear from node 3")
-                        && problem.contains("--force-recovery-without") == isAdvised);
+                .matches(problem ->
+                        problem.contains("must hear from node 3") && problem.contains("skyline recover") == isAdvised);
     }
 
     @ParameterizedTest

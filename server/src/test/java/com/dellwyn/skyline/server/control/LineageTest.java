@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.Epoch;
 import org.junit.jupiter.api.Test;
 
 final class LineageTest {
@@ -23,9 +24,13 @@ final class LineageTest {
     }
 
     @Test
-    void restoredViewDescendsFromTheVersionsThatControlHasLost() {
+    void viewThatAnEarlierReleaseHasRestoredDescendsFromTheVersionsThatControlHasLost() {
         ClusterState restored = commitVersion(
-                Lineage.recordLostVersions(COPY).toBuilder().setVersion(1_000).build(), 9);
+                COPY.toBuilder()
+                        .addEpochs(Epoch.newBuilder().setFirstVersion(COPY.getVersion() + 1))
+                        .setVersion(1_000)
+                        .build(),
+                9);
 
         assertThat(Lineage.findForkVersion(commitVersion(commitVersion(COPY, 7), 8), restored))
                 .isEmpty();

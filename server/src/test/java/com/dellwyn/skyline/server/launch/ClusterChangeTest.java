@@ -71,7 +71,7 @@ final class ClusterChangeTest {
                         status -> assertThat(status.getProblemsList())
                                 .anyMatch(
                                         problem -> problem.startsWith("Node 2 has restarted and must hear from node 1.")
-                                                && problem.contains("--force-recovery-without=1")));
+                                                && problem.contains("skyline recover")));
                 cluster.startStoppedNodes();
 
                 // A clean stop waits for the removal. The two remaining voters both held every update.

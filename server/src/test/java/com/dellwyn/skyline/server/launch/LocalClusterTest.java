@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.dellwyn.skyline.api.PartitionStatus;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.control.ClusterRecoverer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,7 +46,7 @@ final class LocalClusterTest {
     }
 
     @Test
-    void servesWithoutTheControlGroupAndThenRestoresItsState() throws IOException {
+    void servesWithoutTheControlGroupAndThenRestoresItsState() {
         try (ClusterFixture fixture = new ClusterFixture(directory, 3)) {
             LocalCluster cluster = fixture.cluster;
             cluster.updateSettings(
@@ -69,24 +71,19 @@ final class LocalClusterTest {
                 assertThat(client.getStatus().getPartitionsCount()).isEqualTo(ClusterFixture.PARTITION_COUNT);
 
                 fixture.eraseData(1);
-                ProcessBuilder builder = NodeCommand.createProcessBuilder(
-                                cluster.getNode(1).configFile())
-                        .redirectErrorStream(true)
-                        .redirectOutput(cluster.getNode(1).logFile().toFile());
-                builder.command().add("--force-recovery-without=");
-                Process control = builder.start();
-                try {
-                    NodeLauncher.waitUntil(() -> client.getStatus().hasControlLeader(), ClusterFixture.TIMEOUT);
-                    assertThat(client.getStatus().hasControlLeader()).isTrue();
-                    ClusterFixture.waitForStatus(
-                            client,
-                            status -> assertThat(status.getPartitionsList().stream()
-                                            .mapToLong(PartitionStatus::getTruckCount)
-                                            .sum())
-                                    .isPositive());
-                } finally {
-                    control.destroyForcibly();
+                cluster.spawnNode(1);
+                try (OperatorSession session =
+                        new OperatorSession(cluster.getNode(1).loadConfig())) {
+                    ClusterRecoverer recoverer = session.createRecoverer(new TreeSet<>(List.of(1, 2, 3)), _ -> {});
+                    NodeLauncher.repeatWhileRunning(cluster.getNodes(), () -> recoverer.advanceRecovery(false));
                 }
+                cluster.startStoppedNodes();
+                ClusterFixture.waitForStatus(
+                        client,
+                        status -> assertThat(status.getPartitionsList().stream()
+                                        .mapToLong(PartitionStatus::getTruckCount)
+                                        .sum())
+                                .isPositive());
             }
         }
     }

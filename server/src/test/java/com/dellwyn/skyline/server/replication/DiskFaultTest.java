@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -210,7 +209,7 @@ class DiskFaultTest {
             group.startNode(1);
             group.assertNoLeader();
 
-            group.cluster.getHost(1).forceRecovery(Set.of());
+            group.rebuildGroup(List.of(1));
             group.acknowledgedValues.clear();
             group.write(5);
             group.stopNode(1);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.proto.RaftPosition;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RejoinGateTest {
@@ -85,54 +84,6 @@ class RejoinGateTest {
     }
 
     @Test
-    void lostNodeNoLongerRaisesLogFloor() {
-        addReport(1, 1, Positions.of(1, 10), VOTERS);
-        addReport(2, 1, Positions.of(1, 20), VOTERS);
-        addReport(3, 1, Positions.of(1, 30), VOTERS);
-        assertThat(gate.tryUnfence()).isTrue();
-        assertThat(gate.mayVoteFor(2, Positions.of(1, 20))).isFalse();
-
-        gate.acceptLoss(Set.of(3));
-        assertThat(gate.tryUnfence()).isTrue();
-        int nextTerm = gate.getTermFloor() + 1;
-        assertThat(Incarnations.getIncarnation(nextTerm)).isEqualTo(1);
-        assertThat(gate.mayVoteFor(nextTerm, Positions.of(1, 20))).isTrue();
-        assertThat(gate.mayVoteFor(nextTerm, Positions.of(1, 19))).isFalse();
-    }
-
-    @Test
-    void restoredVoterDoesNotConfirmADeposedLeader() {
-        addFencedReport(1, Positions.of(2, 10), VOTERS, 0);
-        addMemberReport(2, Positions.of(2, 30), VOTERS, 0, 2);
-        gate.acceptLoss(Set.of(3));
-
-        assertThat(gate.tryUnfence()).isTrue();
-        assertThat(Incarnations.getIncarnation(gate.getTermFloor())).isEqualTo(1);
-    }
-
-    @Test
-    void damagedMajorityStartsAnIncarnationDespiteALeader() {
-        addFencedReport(1, Positions.ZERO, VOTERS, 0);
-        addMemberReport(2, Positions.of(2, 30), VOTERS, 0, 2);
-        gate.addReport(3, new RejoinGate.Report(2, Positions.of(2, 10), 0, VOTERS, true));
-        gate.acceptLoss(Set.of());
-
-        assertThat(gate.tryUnfence()).isTrue();
-        assertThat(Incarnations.getIncarnation(gate.getTermFloor())).isEqualTo(1);
-    }
-
-    @Test
-    void leaderWithAnUnfencedMajorityKeepsItsIncarnation() {
-        addFencedReport(1, Positions.of(2, 10), VOTERS, 0);
-        addMemberReport(2, Positions.of(2, 30), VOTERS, 0, 2);
-        addReport(3, 2, Positions.of(2, 30), VOTERS);
-        gate.acceptLoss(Set.of(4));
-
-        assertThat(gate.tryUnfence()).isTrue();
-        assertThat(gate.getTermFloor()).isEqualTo(2);
-    }
-
-    @Test
     void majorityOfEmptyDisksWaitsForOperator() {
         addFencedReport(1, Positions.of(1, 10), VOTERS, 0);
         addFencedReport(2, Positions.ZERO, VOTERS, 0);
@@ -140,9 +91,13 @@ class RejoinGateTest {
         assertThat(gate.tryUnfence()).isFalse();
         assertThat(gate.getDamagedMajority()).containsExactly(2, 3);
 
-        gate.acceptLoss(Set.of());
+        int recoveryTerm = Incarnations.computeNextFirstTerm(1);
+        addFencedReport(1, Positions.of(recoveryTerm + 1, 13), VOTERS, 12);
+        assertThat(gate.tryUnfence()).as("a loss after an earlier recovery").isFalse();
+
+        addFencedReport(1, Positions.of(recoveryTerm, 12), VOTERS, 12);
         assertThat(gate.tryUnfence()).isTrue();
-        assertThat(Incarnations.getIncarnation(gate.getTermFloor())).isEqualTo(1);
+        assertThat(gate.mayVoteFor(recoveryTerm + 1, Positions.of(1, 99))).isFalse();
     }
 
     @Test
@@ -178,7 +133,7 @@ class RejoinGateTest {
         }
 
         gate.getHistory().trustFencedReplicas();
-        gate.acceptLoss(Set.of());
+
         assertThat(gate.findObstacle()).contains("abandoned");
     }
 
@@ -201,9 +156,6 @@ class RejoinGateTest {
 
         assertThat(gate.tryUnfence()).isFalse();
         assertThat(gate.getAwaitedNodeIds()).containsExactly(3, 4);
-
-        gate.acceptLoss(Set.of(3, 4));
-        assertThat(gate.tryUnfence()).isTrue();
     }
 
     @Test

@@ -6,7 +6,6 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,8 +133,7 @@ class RejoinTest {
         List.of(follower, otherFollower).forEach(group::startNode);
         group.assertNoLeader();
 
-        group.getOtherNodes(leader)
-                .forEach(nodeId -> group.cluster.getHost(nodeId).forceRecovery(Set.of(leader)));
+        group.rebuildGroup(List.of(follower, otherFollower));
         group.write(5);
         group.awaitConvergence();
     }
@@ -148,7 +146,7 @@ class RejoinTest {
         List.of(leader, follower, otherFollower).forEach(group::startNode);
         group.assertNoLeader();
 
-        List.of(1, 2, 3).forEach(nodeId -> group.cluster.getHost(nodeId).forceRecovery(Set.of()));
+        group.rebuildGroup(List.of(otherFollower, leader, follower));
         group.write(5);
         group.awaitConvergence();
     }

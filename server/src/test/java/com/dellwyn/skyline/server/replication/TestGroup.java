@@ -77,6 +77,15 @@ final class TestGroup implements AutoCloseable {
         nodeIds.forEach(nodeId -> getDisk(nodeId).full = false);
     }
 
+    /** Continues the group on {@code voterIds}, from the log of the first. */
+    void rebuildGroup(List<Integer> voterIds) {
+        voterIds.forEach(nodeId -> cluster.getHost(nodeId).pauseGroups(_ -> true));
+        getReplica(voterIds.getFirst())
+                .rebuildGroup(Incarnations.computeNextFirstTerm(0), voterIds)
+                .join();
+        voterIds.forEach(nodeId -> cluster.getHost(nodeId).pauseGroups(_ -> false));
+    }
+
     Replica<Long> getReplica(int nodeId) {
         return replicas.get(nodeId);
     }

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dellwyn.skyline.engine.certificate.CertifiedFleet.Listener;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Context;
@@ -103,7 +104,9 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
             }
             client.getCpu().startTransfer(message);
             network.observer.onRequest(client.getNodeId(), serverNodeId, message);
-            requests.send(() -> notifyServer(listener -> listener.onMessage(message)));
+            @SuppressWarnings("unchecked") // The filter keeps the type.
+            Q filtered = (Q) network.requestFilter.apply(message);
+            requests.send(() -> notifyServer(listener -> listener.onMessage(filtered)));
         }
     }
 

@@ -32,6 +32,7 @@ public final class SimulatedNetwork {
     final Simulation simulation;
     final Set<SimulatedCall<?, ?>> openCalls = new LinkedHashSet<>();
     Observer observer = (_, _, _) -> {};
+    UnaryOperator<Object> requestFilter = UnaryOperator.identity();
     UnaryOperator<Object> responseFilter = UnaryOperator.identity();
     Function<Object, Duration> responseDelay = _ -> Duration.ZERO;
 
@@ -47,6 +48,11 @@ public final class SimulatedNetwork {
 
     public void setObserver(Observer observer) {
         this.observer = observer;
+    }
+
+    /** Replaces each request with another of its type. */
+    public void setRequestFilter(UnaryOperator<Object> filter) {
+        requestFilter = filter;
     }
 
     /** Replaces each response with another of its type, to plant a defect. */

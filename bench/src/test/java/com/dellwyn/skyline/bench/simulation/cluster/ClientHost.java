@@ -35,6 +35,9 @@ final class ClientHost {
     /** On fast links, a gateway fails a request after 5 s. */
     Duration requestTimeout = Duration.ofSeconds(6);
 
+    /** Whether the feed may refuse the cursors from before a recovery. */
+    boolean expectsRecovery;
+
     private final SimulatedProcess process;
     private final PeerChannels channels;
     private int pendingRequestCount;
@@ -87,6 +90,10 @@ final class ClientHost {
                             case FAILED_PRECONDITION ->
                                 request instanceof DrainNodeRequest || request instanceof HoldRequest;
                             case ALREADY_EXISTS -> request instanceof HoldRequest;
+                            case OUT_OF_RANGE ->
+                                expectsRecovery
+                                        && String.valueOf(status.getDescription())
+                                                .contains("recovery at sequence");
                             default -> false;
                         };
                         checkPromise(

@@ -13,10 +13,8 @@ import com.dellwyn.skyline.server.replication.StorageOptions;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
-import com.dellwyn.skyline.server.transport.HostPort;
 import com.dellwyn.skyline.server.transport.MonitoredChannels;
 import com.dellwyn.skyline.server.transport.PeerChannels;
-import com.google.common.net.InetAddresses;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -42,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 /** One process with all four production roles, which it starts and stops in the order of a real node. */
 final class ClusterNode {
     private static final int SEGMENT_BYTES = 64 << 10;
-    private static final int UNKNOWN_MACHINE_ID = -1;
     private static final Metadata.Key<String> CALLER_MACHINE_KEY =
             Metadata.Key.of("caller-machine", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -79,12 +76,6 @@ final class ClusterNode {
                 () -> false);
         roles = new BackendRoles(config, views, environment);
         agent = new ControlAgent(options, views, fence, environment.channels(), roles, process);
-    }
-
-    /** Does what {@code --force-recovery-without} does. It must precede {@link #start}. */
-    void forceRecovery(Set<Integer> lostNodeIds) {
-        roles.forceRecovery(lostNodeIds);
-        agent.forceRecovery(lostNodeIds);
     }
 
     /** Blocks until the node has joined the cluster and serves clients. */
@@ -176,11 +167,7 @@ final class ClusterNode {
         return (nodeId, lane) -> new Channel() {
             @Override
             public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions callOptions) {
-                int machineId = options.findPeerAddress(nodeId, views)
-                        .map(address -> (int)
-                                InetAddresses.forString(HostPort.parse(address).host())
-                                        .getAddress()[3])
-                        .orElse(UNKNOWN_MACHINE_ID);
+                int machineId = ClusterSettings.findMachineId(options.findPeerAddress(nodeId, views));
                 Metadata headers = new Metadata();
                 headers.put(CALLER_MACHINE_KEY, Integer.toString(process.getNodeId()));
                 return MetadataUtils.newAttachHeadersInterceptor(headers)

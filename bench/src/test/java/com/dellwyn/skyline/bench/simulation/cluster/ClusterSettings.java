@@ -3,8 +3,11 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.NodeSettings;
+import com.dellwyn.skyline.server.transport.HostPort;
+import com.google.common.net.InetAddresses;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The configuration and the hardware that the nodes of one simulated cluster share. */
@@ -20,6 +23,7 @@ record ClusterSettings(
     static final int ZONE_TRUCK_LIMIT = 100;
 
     private static final int SEED_NODE_COUNT = 3;
+    private static final int UNKNOWN_MACHINE_ID = -1;
 
     /** Returns settings with two partitions and frequent snapshots. */
     static ClusterSettings createSmall(int nodeCount) {
@@ -46,5 +50,13 @@ record ClusterSettings(
     /** The simulated network routes by node id, and opens no socket. */
     static String formatPeerAddress(int nodeId) {
         return "127.0.0." + nodeId + ":7401";
+    }
+
+    /** Returns the last byte of the host of {@code peerAddress}, or an id that no machine has. */
+    static int findMachineId(Optional<String> peerAddress) {
+        return peerAddress
+                .map(address -> (int)
+                        InetAddresses.forString(HostPort.parse(address).host()).getAddress()[3])
+                .orElse(UNKNOWN_MACHINE_ID);
     }
 }

@@ -17,7 +17,6 @@ import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -25,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The control group loses its log or its latest versions, after replicas have moved. */
 final class ControlRestoreTest {
@@ -151,7 +149,7 @@ final class ControlRestoreTest {
         });
     }
 
-    /** Control cannot tell this from a start on old disks, and merges the later placement. */
+    /** Control cannot tell this from a start on old disks, so it waits. */
     @Test
     void restoredPartitionsThatControlHasNeverSeenKeepTheirUpdates() {
         OperatedCluster.runSeeds(6, operator -> {
@@ -162,9 +160,14 @@ final class ControlRestoreTest {
             List<Update> fleet = operator.storeFleet(4);
             operator.killNodes(OLD_IDS);
 
+            laterIds.forEach(id -> {
+                var unused = operator.cluster.expectExit(id);
+            });
             operator.startNodes(CONTROL_IDS);
             operator.startNodes(laterIds);
-            operator.waitUntilReady(laterIds);
+            operator.runFor(20);
+            assertThat(operator.getStatus(1).getProblemsList())
+                    .anyMatch(problem -> problem.startsWith("Node 7 has a later placement than control"));
             operator.startNodes(OLD_IDS);
             operator.runFor(10);
 
@@ -237,7 +240,7 @@ final class ControlRestoreTest {
 
     /** Only control is on old disks, so the placement of the gateway is the current one. */
     @Test
-    void laterGatewayFollowsControlOnOldDisksOnceThePartitionNodesHaveStarted() {
+    void controlOnOldDisksAdoptsALaterPlacementOnlyInARecovery() {
         OperatedCluster.runSeeds(6, operator -> {
             List<Integer> hostIds = List.of(6, 8, 9);
             operator.setRoles(CONTROL_IDS, Roles.CONTROL);
@@ -256,14 +259,15 @@ final class ControlRestoreTest {
 
             operator.startNodes(CONTROL_IDS);
             operator.runFor(15);
-            long waitingVersion = operator.cluster.getNode(1).views.get().getVersion();
-            operator.runFor(10);
-            assertThat(operator.cluster.getNode(1).views.get().getVersion()).isEqualTo(waitingVersion);
             operator.startNodes(hostIds);
+            operator.runFor(20);
+            assertThat(operator.cluster.getNode(1).views.get().getReplicaNodeIds(0))
+                    .hasSameElementsAs(OLD_IDS);
+            assertThat(operator.exportFleet(8)).hasSameElementsAs(fleet);
+            assertThat(operator.getStatus(8).getProblemsList())
+                    .anyMatch(problem -> problem.startsWith("Node 6 has a later placement than control"));
 
-            operator.waitUntil(
-                    "a new view on the gateway",
-                    () -> operator.cluster.getNode(7).views.get().getVersion() > waitingVersion);
+            operator.recoverNodes(operator.cluster.listRunningIds());
             operator.waitUntilReady(List.of(6, 7, 8, 9));
             assertThat(operator.exportFleet(7)).hasSameElementsAs(fleet);
         });
@@ -325,11 +329,8 @@ final class ControlRestoreTest {
         });
     }
 
-    /** It equals a restored node that meets the later nodes, but its peers have all its updates. */
+    /** Its disk equals that of a restored node that meets the later nodes, but its peers have followed the move. */
     @Test
-    @ExpectedToFail(
-            value = "a stored rejoin refuses a completed move from unknown control nodes",
-            withExceptions = AssertionError.class)
     void nodeThatHasServedWithoutControlReturnsAfterControlHasBeenReplacedToo() {
         OperatedCluster.runSeeds(6, operator -> {
             operator.setRoles(List.of(1, 2, 3, 8, 9), Roles.CONTROL);
@@ -683,11 +684,10 @@ final class ControlRestoreTest {
         disks.forEach((machine, disk) -> {
             machine.stop(true);
             machine.restoreDisk(disk);
-            if (!usesOldDisks) {
-                run.cluster.forceRecovery(machine.getNodeId(), Set.of());
-            }
+
             machine.start();
         });
+        run.cluster.recoverNodes(run.cluster.listRunningIds());
         run.awaitRecovery();
         run.checkHistory(true);
         assertThat(violations.getDescriptions()).isEmpty();
@@ -717,21 +717,26 @@ final class ControlRestoreTest {
         operator.eraseNodes(CONTROL_IDS);
         if (usesOldDisks) {
             CONTROL_IDS.forEach(id -> operator.getMachine(id).restoreDisk(oldDisks.get(id - 1)));
-        } else {
-            CONTROL_IDS.forEach(id -> operator.cluster.forceRecovery(id, Set.of()));
         }
         operator.startNodes(CONTROL_IDS);
         // Each absence of the gateway raises the version.
         for (int round = 0;
-                round < lastVersion && operator.cluster.getNode(1).views.get().getVersion() <= lastVersion;
+                usesOldDisks
+                        && round < lastVersion
+                        && operator.cluster.getNode(1).views.get().getVersion() <= lastVersion;
                 round++) {
             operator.startNodes(GATEWAY_IDS);
-            simulation.runFor(Duration.ofSeconds(usesOldDisks ? 2 : 20));
+            simulation.runFor(Duration.ofSeconds(2));
             operator.killNodes(GATEWAY_IDS);
             simulation.runFor(Duration.ofSeconds(6));
         }
+        if (!usesOldDisks) {
+            operator.startNodes(GATEWAY_IDS);
+            simulation.runFor(Duration.ofSeconds(20));
+            operator.killNodes(GATEWAY_IDS);
+        }
         StateView oldView = operator.cluster.getNode(1).views.get();
-        assertThat(oldView.getVersion()).isGreaterThan(lastVersion);
+        assertThat(oldView.getVersion() > lastVersion).isEqualTo(usesOldDisks);
         assertThat(oldView.getReplicaNodeIds(0)).hasSameElementsAs(OLD_IDS);
 
         if (simulation.drawBoolean(0.5)) {
@@ -746,6 +751,8 @@ final class ControlRestoreTest {
         assertThat(NEW_IDS.stream().mapToLong(operator::countStoredPartitions).sum())
                 .as("stored replicas")
                 .isPositive();
+        operator.setSeeds(List.of(1, 2, 3, 8));
+        operator.recoverNodes(operator.cluster.listRunningIds());
         operator.startNodes(GATEWAY_IDS);
         operator.waitUntilReady(GATEWAY_IDS);
         assertThat(operator.exportFleet(7)).hasSameElementsAs(fleet);

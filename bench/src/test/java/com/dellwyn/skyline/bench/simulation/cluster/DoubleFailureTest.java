@@ -7,7 +7,6 @@ import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Two of three nodes fail under load before either is suspended, and only one returns. */
@@ -21,6 +20,7 @@ final class DoubleFailureTest {
     private static void runForcedRecovery(Simulation simulation) {
         Violations violations = new Violations();
         ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(3), violations);
+        run.feeds.readAcrossRecoveries();
         run.startLoad(Duration.ofMillis(80));
         SimulatedMachine returning = run.cluster.machines.get(1);
         SimulatedMachine lost = run.cluster.machines.get(2);
@@ -35,10 +35,8 @@ final class DoubleFailureTest {
         simulation.runFor(Duration.ofSeconds(20));
         assertThat(run.requests.getAcknowledgedCut()).isEqualTo(outageCut);
 
-        returning.stop(false);
-        run.cluster.forceRecovery(returning.getNodeId(), Set.of(lost.getNodeId()));
-        returning.start();
-        simulation.runFor(Duration.ofSeconds(15));
+        run.cluster.recoverNodes(run.cluster.listRunningIds());
+        simulation.runFor(Duration.ofSeconds(5));
         for (int partition = 0; partition < outageCut.length; partition++) {
             assertThat(run.requests.getAcknowledgedCut()[partition]).isGreaterThan(outageCut[partition]);
         }

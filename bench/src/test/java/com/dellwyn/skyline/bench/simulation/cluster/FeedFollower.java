@@ -4,7 +4,11 @@ import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.bench.history.Feed;
 import com.dellwyn.skyline.bench.measure.Cuts;
+import com.dellwyn.skyline.server.proto.partition.FeedRequest;
+import io.grpc.Status;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Reads the change feeds in rounds. They are the checker's record of what the cluster applied. */
@@ -13,6 +17,7 @@ final class FeedFollower {
 
     private final ClientHost clients;
     private final long[] readCut;
+    private final Set<FeedRequest> refusedRequests = new HashSet<>();
 
     FeedFollower(ClientHost clients) {
         this.clients = clients;
@@ -29,6 +34,16 @@ final class FeedFollower {
         Arrays.fill(readCut, 0);
     }
 
+    /** A recovery refuses all earlier cursors. The checker needs every change, so a repeated request reads the files as a replica does. */
+    void readAcrossRecoveries() {
+        clients.expectsRecovery = true;
+        clients.cluster.network.setRequestFilter(message -> message instanceof FeedRequest request
+                        && refusedRequests.contains(
+                                request.toBuilder().clearProbe().build())
+                ? request.toBuilder().setRepair(true).build()
+                : message);
+    }
+
     void readNextPages() {
         IntStream.range(0, readCut.length).forEach(this::readNextPage);
     }
@@ -39,13 +54,17 @@ final class FeedFollower {
                 .setPartition(partition)
                 .setAfter(after)
                 .build();
-        clients.sendRequest(
-                clients.drawGatewayId(),
-                SkylineGrpc.getGetChangesMethod(),
-                request,
-                (response, _) -> response.ifPresent(page -> {
-                    feed.addPage(clients.simulation.getTimeNs(), partition, after, page);
-                    readCut[partition] = Math.max(readCut[partition], page.getThrough());
-                }));
+        clients.sendRequest(clients.drawGatewayId(), SkylineGrpc.getGetChangesMethod(), request, (response, status) -> {
+            if (status.getCode() == Status.Code.OUT_OF_RANGE) {
+                refusedRequests.add(FeedRequest.newBuilder()
+                        .setPartition(partition)
+                        .setAfter(after)
+                        .build());
+            }
+            response.ifPresent(page -> {
+                feed.addPage(clients.simulation.getTimeNs(), partition, after, page);
+                readCut[partition] = Math.max(readCut[partition], page.getThrough());
+            });
+        });
     }
 }

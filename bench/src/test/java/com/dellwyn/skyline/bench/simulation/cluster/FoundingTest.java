@@ -7,7 +7,6 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.simulation.SimulatedDisk;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,7 +34,7 @@ final class FoundingTest {
 
             operator.startNodes(List.of(4));
             assertThat(operator.exportFleet(1)).hasSameElementsAs(fleet);
-            operator.recoverControl(FOUNDER_IDS, Set.of());
+            operator.recoverNodes(List.of(1, 2, 3, 4));
             operator.waitUntilReady(FOUNDER_IDS);
             assertThat(operator.exportFleet(1)).hasSameElementsAs(fleet);
         });
@@ -116,7 +115,7 @@ final class FoundingTest {
             }
             operator.eraseNodes(controlIds);
             operator.startNodes(controlIds);
-            operator.recoverControl(controlIds, Set.of());
+            operator.recoverNodes(List.of(1, 2, 4, 5));
             operator.waitUntilReady(controlIds);
             operator.killNodes(controlIds);
             operator.startNodes(controlIds);
@@ -139,9 +138,10 @@ final class FoundingTest {
                 assertThat(status.getPartitionsList()).hasSize(2);
             }
             assertThat(operator.getStatus(4).getProblemsList())
-                    .anyMatch(problem -> problem.contains("--force-recovery-without=5"));
+                    .anyMatch(problem ->
+                            problem.contains("empty on node 1 and node 2") && problem.contains("skyline recover"));
 
-            operator.recoverControl(List.of(1, 2), Set.of(5));
+            operator.recoverNodes(List.of(1, 2, 3, 4));
             operator.waitUntilReady(FOUNDER_IDS);
         });
     }

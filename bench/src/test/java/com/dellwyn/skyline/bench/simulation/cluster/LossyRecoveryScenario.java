@@ -161,8 +161,7 @@ final class LossyRecoveryScenario {
         } else if (loss == Loss.THREE_DISKS_AFTER_RECOVERIES) {
             for (int count = 0; count < 2; count++) {
                 var _ = stopNodes(machines);
-                machines.forEach(machine -> cluster.forceRecovery(machine.getNodeId(), Set.of()));
-                machines.forEach(SimulatedMachine::start);
+                startAndRecover(machines);
                 simulation.requireWithin(TIMEOUT, "no earlier recovery", cluster::findPendingWork);
             }
         } else if (loss != Loss.THREE_DISKS) {
@@ -190,11 +189,22 @@ final class LossyRecoveryScenario {
                     .isZero();
             var _ = stopNodes(machines);
         }
-        if (loss != Loss.ROLLBACK) {
-            machines.forEach(machine -> cluster.forceRecovery(machine.getNodeId(), Set.of()));
+        if (loss == Loss.ROLLBACK) {
+            machines.forEach(SimulatedMachine::start);
+        } else if (loss == Loss.PARTIAL_ROLLBACK) {
+            startAndRecover(machines);
+        } else {
+            machines.forEach(SimulatedMachine::start);
+            cluster.recoverNodes(cluster.listRunningIds());
         }
-        machines.forEach(SimulatedMachine::start);
         return lostSequence;
+    }
+
+    /** The signal keeps replicas that agree with each other from serving before the recovery. */
+    private void startAndRecover(List<SimulatedMachine> machines) {
+        machines.forEach(SimulatedCluster::addRecoverySignal);
+        machines.forEach(SimulatedMachine::start);
+        cluster.recoverNodes(cluster.listRunningIds());
     }
 
     private static List<SimulatedDisk.Image> stopNodes(List<SimulatedMachine> machines) {

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
+import com.dellwyn.skyline.server.simulation.SimulatedDisk;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -46,12 +50,9 @@ final class LossyRecoveryTest {
                             operator.cluster.getNode(1).agent.getAdmin().getStatus();
                     operator.waitUntil("the status", status::isDone);
                     assertThat(status.join().getProblemsList())
-                            .anyMatch(problem ->
-                                    problem.contains("empty on") && problem.contains("--force-recovery-without="));
+                            .anyMatch(problem -> problem.contains("empty on") && problem.contains("skyline recover"));
 
-                    operator.killNodes(hostIds);
-                    hostIds.forEach(nodeId -> operator.cluster.forceRecovery(nodeId, Set.of()));
-                    operator.startNodes(hostIds);
+                    operator.recoverNodes(operator.cluster.listRunningIds());
                     List<Update> fleet = operator.storeFleet(1);
 
                     operator.killNodes(hostIds);
@@ -60,6 +61,38 @@ final class LossyRecoveryTest {
                     assertThat(operator.exportFleet(1)).hasSameElementsAs(fleet);
                 }))
                 .isEmpty();
+    }
+
+    /** A cut from after the copy must then be earlier than the restored cluster's, and not one of another log. */
+    @Test
+    void partitionWithoutUpdatesKeepsItsSequenceBaseInARollback() {
+        OperatedCluster.runSeeds(3, operator -> {
+            List<Integer> nodeIds = listNodeIds(1, 3);
+            operator.cluster.start();
+            operator.killNodes(nodeIds);
+            Map<Integer, SimulatedDisk.Image> copies =
+                    Maps.toMap(nodeIds, id -> operator.getMachine(id).getStoredFiles());
+            operator.startNodes(nodeIds);
+            long[] lostCut = storeFleetAndReadCut(operator);
+            operator.killNodes(nodeIds);
+            copies.forEach((id, copy) -> operator.getMachine(id).restoreDisk(copy));
+            operator.runFor(2);
+
+            operator.startNodes(nodeIds);
+            long[] cut = storeFleetAndReadCut(operator);
+            for (int partition = 0; partition < cut.length; partition++) {
+                assertThat(Sequences.isForeign(lostCut[partition], cut[partition]))
+                        .isFalse();
+                assertThat(cut[partition]).isGreaterThan(lostCut[partition]);
+            }
+        });
+    }
+
+    private static long[] storeFleetAndReadCut(OperatedCluster operator) {
+        var _ = operator.storeFleet(1);
+        CompletableFuture<long[]> cut = operator.cluster.getNode(1).getFleet().confirmSequences();
+        operator.waitUntil("a confirmed cut", cut::isDone);
+        return cut.join();
     }
 
     @ParameterizedTest

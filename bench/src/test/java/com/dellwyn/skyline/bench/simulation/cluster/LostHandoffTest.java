@@ -14,7 +14,6 @@ import com.dellwyn.skyline.server.simulation.SimulatedDisk;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,10 +67,11 @@ final class LostHandoffTest {
             operator.killNodes(lostIds);
             copies.forEach((id, copy) -> {
                 operator.getMachine(id).restoreDisk(copy);
-                operator.cluster.forceRecovery(id, Set.of());
+                SimulatedCluster.addRecoverySignal(operator.getMachine(id));
             });
             operator.runFor(2);
             operator.startNodes(lostIds);
+            operator.recoverNodes(operator.cluster.listRunningIds());
             operator.waitUntilReady(lostIds);
 
             boolean keepsMove = !losesSource || (!losesTarget && step != Step.ADOPT);

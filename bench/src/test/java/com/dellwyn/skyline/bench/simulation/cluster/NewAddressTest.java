@@ -3,11 +3,9 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Update;
-import com.dellwyn.skyline.server.cluster.Roles;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 4, which is no seed, moves to machine 5. Control has no leader that could record the address. */
 final class NewAddressTest {
@@ -15,18 +13,9 @@ final class NewAddressTest {
     private static final String NEW_ADDRESS = ClusterSettings.formatPeerAddress(5);
 
     @Test
-    void statusNamesTheAddressAndItsAdviceRestoresTheCluster() {
+    void clusterResumesWithoutAChangeOfSeeds() {
         OperatedCluster.runSeeds(4, operator -> {
             List<Update> fleet = restartWithNewAddress(operator);
-            operator.runFor(10);
-
-            MACHINE_IDS.forEach(id -> assertThat(operator.getStatus(id).getProblemsList())
-                    .anyMatch(problem -> problem.startsWith("Node 4 runs at the new address " + NEW_ADDRESS))
-                    .noneMatch(problem -> problem.contains("--force-recovery-without")));
-
-            operator.killNodes(List.of(1, 2));
-            operator.cluster.editSettings(settings -> settings.putSeeds(4, NEW_ADDRESS));
-            operator.startNodes(List.of(1, 2));
             operator.waitUntilReady(MACHINE_IDS);
             assertThat(operator.exportFleet(5)).hasSameElementsAs(fleet);
             operator.waitUntil(
@@ -34,53 +23,41 @@ final class NewAddressTest {
         });
     }
 
+    /** Node 1 reaches only the old process, and node 2 only the copy. Each pair would be a majority. */
     @Test
-    @ExpectedToFail(
-            value = "only a control leader records a new address, and its election needs that node",
-            withExceptions = AssertionError.class)
-    void clusterResumesWithoutAChangeOfSeeds() {
+    void copyDoesNotVoteWhileAVoterStillReachesTheOldAddress() {
         OperatedCluster.runSeeds(4, operator -> {
-            restartWithNewAddress(operator);
-
-            operator.waitUntilReady(MACHINE_IDS);
-        });
-    }
-
-    @Test
-    void statusIgnoresTheNewAddressOfAGateway() {
-        OperatedCluster.runSeeds(4, operator -> {
-            operator.setRoles(List.of(4, 5), Roles.GATEWAY);
-            operator.cluster.start();
-            operator.storeFleet(1);
-            operator.killNodes(List.of(1, 2, 4));
+            assignControlReplica(operator);
+            operator.killNodes(List.of(1, 2, 3, 4));
             moveDirectory(operator);
-            operator.startNodes(List.of(5));
-            operator.runFor(10);
+            operator.cluster.network.blockLink(2, 4);
+            operator.cluster.network.blockLink(4, 2);
+            operator.startNodes(List.of(1, 2, 3, 4, 5));
+            operator.runFor(30);
 
-            assertThat(operator.getStatus(3).getProblemsList())
-                    .anyMatch(problem -> problem.startsWith("There is no majority without node 1 and node 2"))
-                    .noneMatch(problem -> problem.contains("new address"));
+            assertThat(operator.cluster.getNode(1).views.findPeerAddress(4))
+                    .contains(ClusterSettings.formatPeerAddress(4));
+            assertThat(operator.cluster.hasRejoined(5)).isFalse();
         });
     }
 
     @Test
-    void statusAdvisesNoRestartWhileAnotherVoterIsDown() {
+    void statusNamesTheOtherVoterThatIsDown() {
         OperatedCluster.runSeeds(4, operator -> {
             assignControlReplica(operator);
             operator.killNodes(List.of(2, 4));
             moveDirectory(operator);
             operator.startNodes(List.of(5));
-            operator.runFor(10);
-
+            operator.runFor(20);
             assertThat(operator.getStatus(1).getProblemsList())
-                    .noneMatch(problem -> problem.contains("seeds"))
-                    .anyMatch(problem -> problem.startsWith("Node 4 runs at the new address " + NEW_ADDRESS)
-                            && problem.endsWith("Start or reconnect node 2 first."));
+                    .anyMatch(problem -> problem.startsWith("Node 4 has restarted and must hear from node 2."));
+            operator.startNodes(List.of(2));
+            operator.waitUntilReady(MACHINE_IDS);
         });
     }
 
     @Test
-    void statusIgnoresTheAddressOfASupersededProcess() {
+    void supersededProcessDoesNotTakeTheAddressBack() {
         OperatedCluster.runSeeds(4, operator -> {
             assignControlReplica(operator);
             operator.killNodes(List.of(4));
@@ -97,9 +74,7 @@ final class NewAddressTest {
             operator.runFor(10);
 
             assertThat(exit.getNow("")).contains("has been taken over");
-            assertThat(operator.getStatus(1).getProblemsList())
-                    .isNotEmpty()
-                    .noneMatch(problem -> problem.contains("new address"));
+            assertThat(operator.cluster.getNode(1).views.findPeerAddress(4)).contains(NEW_ADDRESS);
         });
     }
 

@@ -11,7 +11,6 @@ import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.google.common.collect.Maps;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,8 +109,8 @@ final class NodeReplacementTest {
             operator.cluster.editSettings(settings -> settings.putSeeds(2, ClusterSettings.formatPeerAddress(4))
                     .putSeeds(3, ClusterSettings.formatPeerAddress(5)));
 
-            List.of(1, 4, 5).forEach(id -> operator.cluster.forceRecovery(id, Set.of()));
             operator.startNodes(List.of(1, 4, 5));
+            operator.recoverNodes(List.of(1, 2, 3));
             operator.waitUntilReady(List.of(1, 4, 5));
             assertThat(operator.exportFleet(4)).hasSameElementsAs(fleet);
         });

@@ -23,7 +23,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -117,11 +116,8 @@ final class OperatedCluster {
         return result.join();
     }
 
-    /** Lets the running {@code controlIds} create a new control group without {@code lostIds}. */
-    void recoverControl(List<Integer> controlIds, Set<Integer> lostIds) {
-        killNodes(controlIds);
-        controlIds.forEach(id -> cluster.forceRecovery(id, lostIds));
-        startNodes(controlIds);
+    void recoverNodes(List<Integer> nodeIds) {
+        cluster.recoverNodes(nodeIds);
     }
 
     void killNodes(List<Integer> machineIds) {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.server.cluster.Roles;
 import java.util.List;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that an operator has declared lost runs again on its directory. */
 final class ReturningNodeTest {
@@ -24,16 +24,16 @@ final class ReturningNodeTest {
             operator.killNodes(NODE_IDS);
             operator.eraseNodes(EMPTY_IDS);
 
-            EMPTY_IDS.forEach(id -> operator.cluster.forceRecovery(id, Set.of(3)));
             operator.startNodes(NODE_IDS);
+            CompletableFuture<String> result =
+                    operator.cluster.startRecovery(EMPTY_IDS, false).result();
             operator.runFor(10);
+            assertThat(result.getNow("")).contains("Node 3 is running and has replicas");
             assertThat(operator.tryStoreFleet(1))
                     .as("the empty nodes begin a new log")
                     .isFalse();
 
-            operator.killNodes(List.of(3));
-            operator.cluster.forceRecovery(3, Set.of());
-            operator.startNodes(List.of(3));
+            operator.recoverNodes(NODE_IDS);
             operator.waitUntilReady(NODE_IDS);
             assertThat(operator.exportFleet(1)).hasSameElementsAs(fleet);
         });
@@ -41,8 +41,8 @@ final class ReturningNodeTest {
 
     /** With many lost updates, its snapshot is beyond the end of the recovered log. */
     @ParameterizedTest
-    @CsvSource({"1, false", "40, true"})
-    void lostNodeThatReturnsAfterTheRecoveryAcknowledgesNothingFromItsOldLog(int lostUpdateCount, boolean stops) {
+    @ValueSource(ints = {1, 40})
+    void lostNodeThatReturnsAfterTheRecoveryAcknowledgesNothingFromItsOldLog(int lostUpdateCount) {
         OperatedCluster.runSeeds(4, operator -> {
             operator.setRoles(List.of(4), Roles.GATEWAY);
             operator.cluster.start();
@@ -52,20 +52,17 @@ final class ReturningNodeTest {
             operator.runFor(2);
             operator.killNodes(NODE_IDS);
             operator.eraseNodes(EMPTY_IDS);
-            EMPTY_IDS.forEach(id -> operator.cluster.forceRecovery(id, Set.of(3)));
             operator.startNodes(EMPTY_IDS);
+            operator.recoverNodes(List.of(1, 2, 4));
             List<Update> fleet = operator.storeFleet(4);
 
+            CompletableFuture<String> exit = operator.cluster.expectExit(3);
             operator.startNodes(List.of(3));
-            if (stops) {
-                operator.waitUntil(
-                        "the problem in the status",
-                        () -> operator.getStatus(4).getProblemsList().stream()
-                                .anyMatch(problem -> problem.contains("a forced recovery has discarded")));
-                operator.eraseNodes(List.of(3));
-                operator.startNodes(List.of(3));
-            }
-            operator.waitUntilReady(NODE_IDS);
+            operator.waitUntil("the exit", exit::isDone);
+            assertThat(exit.join()).contains("has missed a recovery");
+            operator.eraseNodes(List.of(3));
+            operator.startNodes(List.of(3));
+            operator.waitUntil("three replicas", () -> operator.cluster.findPendingWork() == null);
             assertThat(operator.exportFleet(3)).hasSameElementsAs(fleet);
 
             operator.killNodes(List.of(1));

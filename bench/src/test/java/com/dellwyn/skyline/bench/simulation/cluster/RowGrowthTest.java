@@ -7,6 +7,7 @@ import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.Simulation;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongBiFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowGrowthTest {
@@ -51,6 +54,34 @@ final class RowGrowthTest {
             assertThat(updateBatch(simulation, cluster, TRUCK_COUNT / 2, 1, 32))
                     .as("refused updates that are sent again with their numbers")
                     .allMatch(UpdateResult::getApplied);
+        });
+    }
+
+    /** Nodes 1 to 3 have control. Node 6 has the smallest heap, and must be able to load its replicas. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void newTrucksFitANodeThatControlDoesNotHear(boolean stopsNode, boolean stopsControl) {
+        SeedRunner.runSeed(1, simulation -> {
+            OperatedCluster operator = new OperatedCluster(simulation, 6);
+            operator.setRoles(List.of(1), Roles.CONTROL, Roles.GATEWAY);
+            operator.setRoles(List.of(2, 3), Roles.CONTROL);
+            operator.setRoles(List.of(4, 5, 6), Roles.PARTITION, Roles.COORDINATOR);
+            operator.cluster.start();
+            operator.getMachine(6).getProcess().setMaxHeapBytes(HEAP_BYTES);
+            operator.runFor(2);
+            operator.killNodes(stopsNode ? List.of(6) : List.of());
+            operator.killNodes(stopsControl ? List.of(2, 3) : List.of());
+            operator.runFor(6);
+
+            List<UpdateResult> results = updateFleet(simulation, operator.cluster, 0, 32);
+
+            assertThat(results.getFirst().getApplied()).isTrue();
+            assertThat(results.getLast().getError().getMessage()).contains("node 6");
+            assertThat(operator.cluster.getNode(4).getRowBytes()).isLessThan(HEAP_BYTES * 2 / 5);
+            if (stopsNode) {
+                assertThat(operator.getStatus(1).getProblemsList())
+                        .anyMatch(problem -> problem.contains("the silent node 6 would have no memory"));
+            }
         });
     }
 

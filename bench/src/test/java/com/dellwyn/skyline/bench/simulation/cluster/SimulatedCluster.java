@@ -1,11 +1,15 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.ControlOptions;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.simulation.SimulatedDisk;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
 import com.dellwyn.skyline.server.simulation.Simulation;
@@ -16,8 +20,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The machines of a cluster of {@link ClusterNode}s. */
 final class SimulatedCluster {
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
 
     final ClusterSettings settings;
@@ -35,7 +38,6 @@ final class SimulatedCluster {
     private final OperatorHost operatorHost;
     private final Simulation simulation;
     private final Map<Integer, ClusterNode> nodes = new TreeMap<>();
-    private final Map<Integer, Set<Integer>> lostIdsByNode = new TreeMap<>();
     private final Map<Integer, CompletableFuture<String>> expectedExits = new TreeMap<>();
     private Consumer<NodeSettings.Builder> settingsEditor = _ -> {};
     private boolean isInitDue = true;
@@ -73,8 +75,7 @@ final class SimulatedCluster {
 
     /** Starts {@code skyline init} with the configuration of {@code machineId}. */
     OperatorHost.Command startInit(int machineId) {
-        return operatorHost.startInit(settings.createConfig(machineId, Path.of("unused"), settingsEditor)
-                .toControlOptions());
+        return operatorHost.startInit(createOptions(machineId));
     }
 
     /** Applies {@code editor} to the settings of each process that starts from now on, after the earlier editors. */
@@ -82,9 +83,36 @@ final class SimulatedCluster {
         settingsEditor = settingsEditor.andThen(editor);
     }
 
-    /** Passes {@code --force-recovery-without} to the next process of {@code nodeId}. */
-    void forceRecovery(int nodeId, Set<Integer> lostNodeIds) {
-        lostIdsByNode.put(nodeId, lostNodeIds);
+    /** Starts {@code skyline recover} with the configuration of the first of {@code nodeIds}. */
+    OperatorHost.Command startRecovery(List<Integer> nodeIds, boolean isDryRun) {
+        return operatorHost.startRecovery(createOptions(nodeIds.getFirst()), nodeIds, isDryRun);
+    }
+
+    /** Runs {@code skyline recover}, which must succeed. */
+    void recoverNodes(List<Integer> nodeIds) {
+        CompletableFuture<String> result = startRecovery(nodeIds, false).result();
+        simulation.requireWithin(
+                RECOVERY_TIMEOUT, "no recovery", () -> result.isDone() ? null : "the command still runs");
+        assertThat(result.join()).isEmpty();
+    }
+
+    /** Creates the empty file {@code recovery.signal} on the stopped {@code machine}. */
+    static void addRecoverySignal(SimulatedMachine machine) {
+        Map<String, byte[]> files = new TreeMap<>(machine.getStoredFiles().files());
+        files.put("recovery.signal", new byte[0]);
+        machine.restoreDisk(new SimulatedDisk.Image(files));
+    }
+
+    List<Integer> listRunningIds() {
+        return machines.stream()
+                .filter(SimulatedMachine::isRunning)
+                .map(SimulatedMachine::getNodeId)
+                .toList();
+    }
+
+    private ControlOptions createOptions(int machineId) {
+        return settings.createConfig(machineId, Path.of("unused"), settingsEditor)
+                .toControlOptions();
     }
 
     /** Lets the node on {@code machineId} exit once. The result is its message. */
@@ -153,7 +181,6 @@ final class SimulatedCluster {
         NodeConfig config =
                 settings.createConfig(machine.getNodeId(), machine.getDisk().getDirectory(), settingsEditor);
         ClusterNode node = new ClusterNode(machine, network, settings, config);
-        Optional.ofNullable(lostIdsByNode.remove(machine.getNodeId())).ifPresent(node::forceRecovery);
         nodes.put(machine.getNodeId(), node);
         var _ = node.agent
                 .getFailure()

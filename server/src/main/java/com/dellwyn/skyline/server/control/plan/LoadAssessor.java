@@ -1,15 +1,12 @@
 package com.dellwyn.skyline.server.control.plan;
 
-import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 
 /** Summarizes the nodes' reports for the gateways' budgets. */
 public final class LoadAssessor {
@@ -30,17 +27,7 @@ public final class LoadAssessor {
         ClusterLoad.Builder load = ClusterLoad.newBuilder()
                 .setLag(assessLag(state, observation))
                 .addAllEquipmentNames(equipmentSampleTimesMs.keySet());
-        findNodeId(observation, NodeReport::getReplicasFull).ifPresent(load::setFullNodeId);
-        load.setForbidsGrowth(findNodeId(observation, report -> RowLimits.refusesGrowth(report.getMemory()))
-                .isPresent());
-        return load.build();
-    }
-
-    private static OptionalInt findNodeId(Observation observation, Predicate<NodeReport> filter) {
-        return observation.getLiveReports().stream()
-                .filter(filter)
-                .mapToInt(report -> report.getMember().getNodeId())
-                .min();
+        return MemoryAdmission.applyLimits(load, state, observation).build();
     }
 
     private static Lag assessLag(ClusterState state, Observation observation) {

@@ -113,7 +113,7 @@ public final class ReplicaCapacity {
                 : getRowBytes(group);
     }
 
-    private long getRowBytes(GroupPlacement group) {
+    long getRowBytes(GroupPlacement group) {
         return rowBytesByGroup.getOrDefault(group.getGroupId(), 0L);
     }
 

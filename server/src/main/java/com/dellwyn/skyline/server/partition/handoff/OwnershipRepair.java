@@ -25,6 +25,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Gives every truck one owner again, after a partition may have lost committed entries. It may then hold trucks that it
@@ -82,16 +84,14 @@ public final class OwnershipRepair {
                 .setPeer(local.getPartition())
                 .setRepairSequence(repairSequence)
                 .build();
-        for (int partition = 0; partition < partitionCount; partition++) {
-            if (partition != local.getPartition()) {
-                remotes.commitStep(partition, Command.newBuilder().setFencePeer(fence));
-            }
-        }
+        var _ = remotes.callPartitions(
+                listPartitions()
+                        .filter(partition -> partition != local.getPartition())
+                        .toList(),
+                partition -> remotes.commitStep(partition, Command.newBuilder().setFencePeer(fence)));
         local.commitCommand(Command.newBuilder().setFencePeer(fence));
         // A delayed adoption or grant from any lost log can still create a row, until that partition answers this.
-        for (int partition = 0; partition < partitionCount; partition++) {
-            var _ = readPartition(partition, ClaimsRequest.newBuilder());
-        }
+        var _ = readPartitions(ClaimsRequest.newBuilder());
         // Other repairs wait for the fences, so those must not need a permit.
         Tasks.acquirePermit(permits);
         try {
@@ -110,9 +110,8 @@ public final class OwnershipRepair {
 
     private Set<ByteString> listTruckIds(int bucket, int bucketCount) {
         Set<ByteString> ids = new LinkedHashSet<>();
-        for (int partition = 0; partition < partitionCount; partition++) {
-            Claims claims = readPartition(
-                    partition, ClaimsRequest.newBuilder().setBucket(bucket).setBucketCount(bucketCount));
+        for (Claims claims :
+                readPartitions(ClaimsRequest.newBuilder().setBucket(bucket).setBucketCount(bucketCount))) {
             Iterables.concat(claims.getRowsList(), claims.getPointersList())
                     .forEach(claim -> ids.add(claim.getTruckId()));
         }
@@ -120,7 +119,7 @@ public final class OwnershipRepair {
     }
 
     /**
-     * Partitions are read one after another, so a read can miss a truck that changes its owner meanwhile. That leaves a new
+     * Partitions are read at different times, so a read can miss a truck that changes its owner meanwhile. That leaves a new
      * pointer, so two equal reads without a served row prove that there is none.
      */
     private Collection<TruckClaims> readStableClaims(List<ByteString> ids) {
@@ -148,8 +147,10 @@ public final class OwnershipRepair {
                         new ArrayList<>(),
                         new TreeMap<>())));
         Function<Ownership, TruckClaims> finder = claim -> Objects.requireNonNull(claimsById.get(claim.getTruckId()));
+        List<Claims> claimsByPartition =
+                readPartitions(ClaimsRequest.newBuilder().addAllTruckIds(ids));
         for (int partition = 0; partition < partitionCount; partition++) {
-            Claims claims = readPartition(partition, ClaimsRequest.newBuilder().addAllTruckIds(ids));
+            Claims claims = claimsByPartition.get(partition);
             if (claims.getRepairing()) {
                 repairingPartitions.add(partition);
             }
@@ -161,12 +162,22 @@ public final class OwnershipRepair {
         return claimsById;
     }
 
-    private Claims readPartition(int partition, ClaimsRequest.Builder request) {
-        Claims claims = claimReader.apply(request.setPartition(partition)
-                .setRepairedPartition(local.getPartition())
-                .build());
-        positions.put(partition, claims.getPosition());
+    /** Returns the claims by partition. */
+    private List<Claims> readPartitions(ClaimsRequest.Builder template) {
+        ClaimsRequest request =
+                template.setRepairedPartition(local.getPartition()).build();
+        List<Claims> claims = remotes.callPartitions(
+                listPartitions().toList(),
+                partition -> claimReader.apply(
+                        request.toBuilder().setPartition(partition).build()));
+        listPartitions()
+                .forEach(partition ->
+                        positions.put(partition, claims.get(partition).getPosition()));
         return claims;
+    }
+
+    private Stream<Integer> listPartitions() {
+        return IntStream.range(0, partitionCount).boxed();
     }
 
     private void reassignTrucks(Collection<TruckClaims> trucks) {
@@ -196,7 +207,10 @@ public final class OwnershipRepair {
             });
         }
         local.commitCommand(Command.newBuilder().setReassign(reassign));
-        relocatesByDirectory.forEach((directory, relocate) ->
-                remotes.commitStep(directory, Command.newBuilder().setRelocate(relocate)));
+        var _ = remotes.callPartitions(
+                List.copyOf(relocatesByDirectory.keySet()),
+                directory -> remotes.commitStep(
+                        directory,
+                        Command.newBuilder().setRelocate(Objects.requireNonNull(relocatesByDirectory.get(directory)))));
     }
 }

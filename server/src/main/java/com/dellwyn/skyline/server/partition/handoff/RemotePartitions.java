@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.server.partition.handoff;
 
 import com.dellwyn.skyline.server.proto.partition.Command;
+import java.util.List;
+import java.util.function.IntFunction;
 
 /** Other partitions, as a leader's background tasks use them. Calls block, and throw a gRPC status. */
 public interface RemotePartitions {
@@ -9,4 +11,9 @@ public interface RemotePartitions {
 
     /** Commits an idempotent step in {@code partition}, and returns a sequence that includes it. Throws ABORTED if it is refused. */
     long commitStep(int partition, Command.Builder step);
+
+    /** Returns the result of the blocking {@code call} for each of {@code partitions}, in their order. The calls may overlap. */
+    default <T> List<T> callPartitions(List<Integer> partitions, IntFunction<T> call) {
+        return partitions.stream().map(call::apply).toList();
+    }
 }

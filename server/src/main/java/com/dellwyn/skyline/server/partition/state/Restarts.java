@@ -155,6 +155,11 @@ public final class Restarts {
         return Math.max(getRepairSequence(), getFencedSequence(partition));
     }
 
+    /** Returns whether a leader in {@code incarnation} has yet to begin or to finish a repair. */
+    public boolean isRepairDue(int incarnation) {
+        return incarnation > state.getIncarnation() || isRepairing();
+    }
+
     public boolean isRepairing() {
         return getRepairSequence() != 0;
     }

@@ -155,7 +155,6 @@ final class MembershipChange {
     /** With an old disk of the sole voter, such a node would restore the membership that they shared. */
     private boolean mayBeUnawareOfDemotion(int learnerId) {
         return !addedLearnerIds.contains(learnerId)
-                && !host.rejoin().lostNodeIds.contains(learnerId)
                 && group.getMatchIndex(learnerId)
                         < group.getState().committedGroupMembers().getLogIndex();
     }

@@ -1,10 +1,13 @@
 package com.dellwyn.skyline.server.replication.raft;
 
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import com.dellwyn.skyline.server.proto.RaftMembers;
+import com.dellwyn.skyline.server.proto.ReplicaLog;
 import com.dellwyn.skyline.server.replication.HistoryStatus;
 import com.dellwyn.skyline.server.replication.RejoinGate;
 import com.dellwyn.skyline.server.replication.StateMachine;
 import com.dellwyn.skyline.server.replication.log.GroupLog;
+import com.dellwyn.skyline.server.replication.log.GroupState;
 import com.dellwyn.skyline.server.replication.log.Payload;
 import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
 import io.microraft.RaftEndpoint;
@@ -42,7 +45,7 @@ public final class RaftGroup {
     private final HostContext host;
     private final StateMachine<?> stateMachine;
     private final GroupLog log;
-    private final RejoinProtocol rejoin;
+
     private final ReplicaLink link;
     private final Snapshotter snapshotter;
     private final DelayedVoters delayedVoters;
@@ -54,6 +57,7 @@ public final class RaftGroup {
 
     private int lastLedTerm;
     private boolean stopped;
+    private volatile RejoinProtocol rejoin;
     private volatile @Nullable String stopCause;
 
     /** {@code stepListener} runs after each step, outside MicroRaft. */
@@ -129,7 +133,7 @@ public final class RaftGroup {
 
     void onMessage(int senderNodeId, RaftEnvelope envelope) {
         // A replica that cannot write stays silent, so the others elect a leader that can.
-        if (!isStorageFailing() && host.rejoin().guard.acceptsSender(id, senderNodeId)) {
+        if (!isStorageFailing() && !isPaused() && host.rejoin().guard.acceptsSender(id, senderNodeId)) {
             runStep(() -> {
                 rejoin.onMessage(senderNodeId, envelope);
                 link.onMessage(senderNodeId, envelope);
@@ -179,6 +183,69 @@ public final class RaftGroup {
         }
     }
 
+    boolean isPaused() {
+        return host.rejoin().isPaused.test(id);
+    }
+
+    /** Returns to the fenced phase, and forgets the reports of nodes that a recovery may leave out. */
+    void fenceReplica() {
+        runStep(() -> {
+            rejoin = new RejoinProtocol(this, host);
+            snapshotter.cancelDownload();
+            node.toFollower(getState().term());
+            node.leader(null);
+            checkLeadershipLost();
+            rejoin.onTick();
+        });
+    }
+
+    /**
+     * See {@link Replica#rebuildGroup}. MicroRaft receives the entries as from a leader of {@code term}. The membership is
+     * appended twice, which shows a restarted replica that it is committed.
+     */
+    void rebuildGroup(int term, List<Integer> voterNodeIds) {
+        RaftEnvelope.Entry.Builder entry = RaftEnvelope.Entry.newBuilder()
+                .setTerm(term)
+                .setKind(Payload.Kind.MEMBERS.code)
+                .setPayload(RaftMembers.newBuilder()
+                        .addAllVoterNodeIds(voterNodeIds)
+                        .build()
+                        .toByteString());
+        RaftEnvelope.Append.Builder append = RaftEnvelope.Append.newBuilder()
+                .setPrevious(log.getState().getLastPosition())
+                .addEntries(entry)
+                .addEntries(entry);
+        append.setCommitIndex(append.getPrevious().getIndex() + append.getEntriesCount());
+        runStep(() -> {
+            node.handle(MessageCodec.decodeMessage(
+                    NodeEndpoint.getNodeId(NodeEndpoint.PADDING_VOTER),
+                    RaftEnvelope.newBuilder()
+                            .setGroupId(id)
+                            .setTerm(term)
+                            .setAppend(append)
+                            .build()));
+            node.leader(null);
+            if (log.getState().getLastPosition().getTerm() == term) {
+                getGate().unfenceAsSource(term);
+            }
+        });
+    }
+
+    ReplicaLog describeLog() {
+        GroupState stored = log.getState();
+        List<Integer> voterIds = NodeEndpoint.toNodeIds(getState().votingMembers());
+        return ReplicaLog.newBuilder()
+                .setGroupId(id)
+                .setTerm(getState().term())
+                .setLast(stored.getLastPosition())
+                .addAllVoterNodeIds(voterIds)
+                .setDamaged(stored.damaged || stored.joining)
+                .addAllResponsiveNodeIds(voterIds.stream()
+                        .filter(nodeId -> isLeading() && (nodeId == host.nodeId() || isResponsive(nodeId)))
+                        .toList())
+                .build();
+    }
+
     void runStep(Runnable step) {
         if (stopped) {
             return;
@@ -204,7 +271,7 @@ public final class RaftGroup {
 
     /** Raft cannot undo applied entries, and they may be the only copy, so the operator decides on them. */
     void stopWithLostEntries() {
-        stopCause = "its log has entries that a forced recovery has discarded, so its data_dir must be moved aside";
+        stopCause = "its log has entries that a recovery has discarded, so its data_dir must be moved aside";
         LOG.warn("The replica of group {} stops, because {}", id, stopCause);
         stop();
     }
@@ -331,7 +398,9 @@ public final class RaftGroup {
 
     /** MicroRaft counts a candidate's own vote even if the candidate is no voter. */
     boolean mayCampaign() {
-        return getGate().getPhase() == RejoinGate.Phase.CAUGHT_UP && getState().isVotingMember(node.getLocalEndpoint());
+        return !isPaused()
+                && getGate().getPhase() == RejoinGate.Phase.CAUGHT_UP
+                && getState().isVotingMember(node.getLocalEndpoint());
     }
 
     private boolean isStorageFailing() {

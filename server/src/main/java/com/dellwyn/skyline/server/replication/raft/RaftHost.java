@@ -33,16 +33,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs the Raft groups of one node on MicroRaft, with one thread, one write-ahead log and one stream per peer. */
 public final class RaftHost implements ReplicaHost {
-    /** What an operator accepts by calling {@link #forceRecovery}. */
-    public static final String FORCE_RECOVERY_WARNING =
-            "Acknowledged writes are lost if their only intact copies were on the nodes that are declared lost, on emptied disks or in corrupt files. Give a lost node a new data_dir before it starts again, and keep the old one, which may hold the only copy of such writes.";
-
-    private static final Logger LOG = LoggerFactory.getLogger(RaftHost.class);
     private static final long TICK_INTERVAL_MS = 50;
     private static final String LOG_DIRECTORY_NAME = "log";
     private static final String SNAPSHOT_DIRECTORY_NAME = "snapshots";
@@ -160,14 +153,14 @@ public final class RaftHost implements ReplicaHost {
     }
 
     /**
-     * Lets this node's replicas rejoin without hearing from {@code lostNodeIds}, and despite a majority
-     * of corrupt or empty disks, until the host closes. Each group still needs a running majority. Only an operator may decide
-     * this: see {@link #FORCE_RECOVERY_WARNING}.
+     * Keeps the groups that {@code isPaused} selects out of Raft until the next call, so that their logs stay as they are.
+     * A paused replica then rejoins as after a start, unless it is the source of {@link Replica#rebuildGroup}.
      */
-    public void forceRecovery(Set<Integer> lostNodeIds) {
-        LOG.warn("Forcing recovery without nodes {}. {}", lostNodeIds, FORCE_RECOVERY_WARNING);
-        context.rejoin().lostNodeIds.addAll(lostNodeIds);
-        context.rejoin().lossAccepted = true;
+    public void pauseGroups(IntPredicate isPaused) {
+        context.loop().execute(() -> {
+            context.rejoin().isPaused = isPaused;
+            replicas.values().forEach(RaftReplica::fenceIfPaused);
+        });
     }
 
     /**
@@ -181,7 +174,7 @@ public final class RaftHost implements ReplicaHost {
 
     /**
      * Sets the source of whether a group has had a leader. Its voters then do not found it again after all have lost their
-     * disks, unless recovery is forced. {@code hasExisted} runs on the groups' thread.
+     * disks, except in a recovery. {@code hasExisted} runs on the groups' thread.
      */
     public void setExistenceHint(IntPredicate hasExisted) {
         context.rejoin().hasExisted = hasExisted;

@@ -4,14 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
-import com.dellwyn.skyline.server.proto.RaftMembers;
+import com.dellwyn.skyline.server.proto.ReplicaLog;
 import com.dellwyn.skyline.server.replication.HistoryStatus;
-import com.dellwyn.skyline.server.replication.Incarnations;
 import com.dellwyn.skyline.server.replication.RejoinGate;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.StateMachine;
-import com.dellwyn.skyline.server.replication.log.GroupLog;
-import com.dellwyn.skyline.server.replication.log.GroupState;
 import com.dellwyn.skyline.server.replication.log.Payload;
 import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
 import com.google.common.base.Throwables;
@@ -20,7 +17,6 @@ import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.impl.state.RaftState;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -62,6 +58,7 @@ public final class RaftReplica<R> implements Replica<R> {
     private final StateMachine<R> stateMachine;
     private final HostContext host;
     private final SnapshotLoader loader;
+    private final CompletableFuture<RaftGroup> startedGroup = new CompletableFuture<>();
     private final Queue<PendingRequest> pendingRequests = new ArrayDeque<>();
     /** Null until the snapshot has been read. */
     private volatile @Nullable RaftGroup group;
@@ -73,7 +70,6 @@ public final class RaftReplica<R> implements Replica<R> {
     private long learnerDeadlineMs;
     private volatile List<Integer> silentNodeIds = List.of();
     private volatile @Nullable String startFailure;
-    private volatile boolean started;
     private volatile boolean caughtUp;
     private volatile boolean closed;
 
@@ -195,7 +191,7 @@ public final class RaftReplica<R> implements Replica<R> {
     @Override
     public OptionalLong getMembershipIndex() {
         RaftGroup current = group;
-        return current == null || !started
+        return current == null || !startedGroup.isDone()
                 ? OptionalLong.empty()
                 : OptionalLong.of(current.getNode().getCommittedMembers().getLogIndex());
     }
@@ -227,6 +223,29 @@ public final class RaftReplica<R> implements Replica<R> {
         });
     }
 
+    @Override
+    public CompletableFuture<ReplicaLog> describeLog() {
+        return startedGroup.thenApplyAsync(RaftGroup::describeLog, host.loop());
+    }
+
+    @Override
+    public CompletableFuture<Void> rebuildGroup(int term, List<Integer> voterNodeIds) {
+        return startedGroup.thenComposeAsync(
+                current -> {
+                    if (current.isPaused()) {
+                        current.rebuildGroup(term, voterNodeIds);
+                    }
+                    if (!current.isPaused()
+                            || current.getLog().getState().getLastPosition().getTerm() != term) {
+                        throw Failures.createUnknownOutcome("group " + groupId + " has not taken term " + term);
+                    }
+                    CompletableFuture<Void> result = new CompletableFuture<>();
+                    current.getLog().runWhenSynced(() -> result.complete(null));
+                    return result;
+                },
+                host.loop());
+    }
+
     /** Returns the stored snapshot, for a follower. */
     CompletableFuture<Snapshot> readSnapshot() {
         return CompletableFuture.completedFuture(null)
@@ -242,6 +261,14 @@ public final class RaftReplica<R> implements Replica<R> {
             startFailure = "the replica cannot start: " + Throwables.getRootCause(error);
             return null;
         });
+    }
+
+    void fenceIfPaused() {
+        RaftGroup current = group;
+        if (current != null && current.isPaused()) {
+            caughtUp = false;
+            current.fenceReplica();
+        }
     }
 
     void onMessage(int senderNodeId, RaftEnvelope envelope) {
@@ -273,10 +300,6 @@ public final class RaftReplica<R> implements Replica<R> {
             current.onTick();
             removeIdleLearners(current);
             silentNodeIds = current.findSilentVoters();
-            List<Integer> voterNodeIds = current.getGate().findVotersOfNewLog();
-            if (!voterNodeIds.isEmpty() && !closed) {
-                restartWithNewLog(current, voterNodeIds);
-            }
         }
         while (!pendingRequests.isEmpty()
                 && pendingRequests.element().hasEnded(host.loop().getTimeMs())) {
@@ -309,31 +332,8 @@ public final class RaftReplica<R> implements Replica<R> {
         RaftGroup created = new RaftGroup(groupId, initialNodeIds, stateMachine, snapshot, host, this::onStep);
         group = created;
         created.start();
-        started = true;
+        startedGroup.complete(created);
         created.onTick();
-    }
-
-    /** The membership is appended twice, which shows that it is committed. */
-    private void restartWithNewLog(RaftGroup emptyGroup, List<Integer> voterNodeIds) {
-        LOG.warn("Group {} has lost its log on all nodes, and starts a new one on nodes {}", groupId, voterNodeIds);
-        int term = Incarnations.computeNextFirstTerm(0);
-        byte[] members = RaftMembers.newBuilder()
-                .addAllVoterNodeIds(voterNodeIds)
-                .build()
-                .toByteArray();
-        GroupLog log = emptyGroup.getLog();
-        try {
-            if (log.getState().term < term) {
-                log.appendTerm(term, GroupState.NO_VOTE);
-            }
-            for (int index = 1; index <= 2; index++) {
-                log.appendEntry(new GroupState.Entry(index, term, new Payload(Payload.Kind.MEMBERS, members)));
-            }
-            emptyGroup.stop();
-            startGroup(Optional.empty());
-        } catch (IOException e) {
-            emptyGroup.stopAfterFailure(e);
-        }
     }
 
     private void startMembershipChange(RaftGroup leader, List<Integer> targetNodeIds, CompletableFuture<Void> result) {

@@ -4,19 +4,15 @@ import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import com.dellwyn.skyline.server.replication.KnownVoters;
 import com.dellwyn.skyline.server.replication.RejoinGate;
 import com.dellwyn.skyline.server.replication.Replica;
-import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.log.GroupLog;
 import com.dellwyn.skyline.server.replication.log.GroupState;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,19 +26,11 @@ final class RejoinProtocol {
 
     private static final long WARNING_DELAY_MS = 10_000;
 
-    /** A node that an operator has declared lost counts as lost once it has sent no report for this long. */
-    private static final long LOST_NODE_TIMEOUT_MS = 2 * REFRESH_INTERVAL_MS;
-
     private final RaftGroup group;
     private final HostContext host;
     private final RejoinGate gate;
     /** Nodes that have addressed this replica. They may be members that an old disk does not know. */
     private final Set<Integer> senderNodeIds = new TreeSet<>();
-
-    private final Map<Integer, Long> reportTimesMs = new HashMap<>();
-
-    /** Since when this replica has asked for reports without a pause. */
-    private long requestStartMs;
 
     private long nonce;
     private long nextRequestTimeMs;
@@ -56,11 +44,7 @@ final class RejoinProtocol {
         this.host = host;
         nonce = host.runtime().createUniqueId();
         gate = new RejoinGate(host.nodeId());
-        if (group.getId() == ReplicaHost.CONTROL_GROUP_ID) {
-            gate.markReconstructible();
-        }
         warningTimeMs = host.loop().getTimeMs() + WARNING_DELAY_MS;
-        requestStartMs = host.loop().getTimeMs();
         GroupState stored = group.getLog().getState();
         stored.joining |= stored.getLastIndex() == 0;
         // A founder that has yet to catch up has lost nothing.
@@ -105,21 +89,16 @@ final class RejoinProtocol {
         if (gate.getPhase() == RejoinGate.Phase.CAUGHT_UP) {
             return;
         }
-        long nowMs = host.loop().getTimeMs();
-        if (host.rejoin().lossAccepted) {
-            // The option may be left over from an earlier recovery, and a node that answers may have the only intact
-            // log.
-            gate.acceptLoss(host.rejoin().lostNodeIds.stream()
-                    .filter(nodeId ->
-                            nowMs - Math.max(requestStartMs, reportTimesMs.getOrDefault(nodeId, requestStartMs))
-                                    >= LOST_NODE_TIMEOUT_MS)
-                    .collect(Collectors.toSet()));
+        if (group.isPaused()) {
+            // The gate needs it before the first message after the pause.
+            gate.addReport(host.nodeId(), createLocalReport());
+            return;
         }
+        long nowMs = host.loop().getTimeMs();
         updateGate();
         boolean isFenced = gate.getPhase() == RejoinGate.Phase.FENCED;
         if (!isFenced && group.getState().leader() != null) {
             nextRequestTimeMs = nowMs + REFRESH_INTERVAL_MS;
-            requestStartMs = nowMs;
         } else if (nowMs >= nextRequestTimeMs) {
             nextRequestTimeMs = nowMs + (isFenced ? REQUEST_INTERVAL_MS : REFRESH_INTERVAL_MS);
             requestReports();
@@ -145,7 +124,6 @@ final class RejoinProtocol {
             if (status.getNoLog()) {
                 gate.addAbsence(senderNodeId);
             } else if (!status.getNoReplica()) {
-                reportTimesMs.put(senderNodeId, host.loop().getTimeMs());
                 gate.addReport(senderNodeId, decodeReport(envelope.getTerm(), status));
             }
             senderNodeIds.add(senderNodeId);

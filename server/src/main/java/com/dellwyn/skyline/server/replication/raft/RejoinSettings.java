@@ -3,18 +3,13 @@ package com.dellwyn.skyline.server.replication.raft;
 import com.dellwyn.skyline.server.replication.RejoinGate;
 import com.dellwyn.skyline.server.replication.RejoinGuard;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /** What the {@link RejoinGate}s of a node know from outside their groups. Thread-safe. */
 final class RejoinSettings {
-    /** The nodes that an operator has declared lost. */
-    final Set<Integer> lostNodeIds = ConcurrentHashMap.newKeySet();
-
-    /** Whether an operator has accepted the loss of acknowledged writes. */
-    volatile boolean lossAccepted;
+    /** See {@link RaftHost#pauseGroups}. */
+    volatile IntPredicate isPaused = groupId -> false;
 
     /** See {@link RaftHost#setPlacementHint}. */
     volatile IntFunction<List<Integer>> placement = groupId -> List.of();

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the snapshot with which a replica starts. A corrupt file is discarded with the log that follows it. A read error
- * may be transient, so it counts as corruption only if it repeats and another node has a copy of the group, or recovery
- * is forced. For the event loop only.
+ * may be transient, so it counts as corruption only if it repeats and another node has a copy of the group.
+ * For the event loop only.
  */
 final class SnapshotLoader {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotLoader.class);
@@ -70,9 +70,7 @@ final class SnapshotLoader {
     }
 
     private void onReadFailed(Throwable error) {
-        boolean isReplaceable = error instanceof IOException
-                && attemptCount >= MIN_ATTEMPT_COUNT
-                && (hasOtherCopy || host.rejoin().lossAccepted);
+        boolean isReplaceable = error instanceof IOException && attemptCount >= MIN_ATTEMPT_COUNT && hasOtherCopy;
         if (error instanceof SnapshotFiles.CorruptFileException || isReplaceable) {
             LOG.warn("Group {} discards its snapshot, and must catch up from other replicas", groupId);
             host.logs().openGroup(groupId).getState().discardSnapshot();

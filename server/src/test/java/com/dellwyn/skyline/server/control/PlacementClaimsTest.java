@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class ViewOffersTest {
+final class PlacementClaimsTest {
     private static final long FORK_VERSION = 10;
 
     /** A move that has only begun has already copied entries of the abandoned history. */
@@ -21,7 +21,7 @@ final class ViewOffersTest {
                 .addMembers(Member.newBuilder().setNodeId(5).setAddressSinceVersion(FORK_VERSION))
                 .build();
 
-        assertThat(ViewOffers.listClaimedGroups(5, abandoned, restored)).isEqualTo(restored.getPartitionsList());
+        assertThat(PlacementClaims.listClaimedGroups(5, abandoned, restored)).isEqualTo(restored.getPartitionsList());
     }
 
     private static ClusterState createState(long epochId, List<Integer> hostIds, long movingSinceVersion) {
