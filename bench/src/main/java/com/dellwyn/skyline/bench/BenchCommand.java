@@ -75,6 +75,7 @@ public final class BenchCommand implements Callable<Integer> {
                 "--rate-factors");
         refuseCombination("--start-file", "--start-at", "--fault");
         refuseCombination("--url", "--nodes", "--partitions", "--data-dir");
+        faults.checkOptions();
         // A second writer's updates reach the oracle only through the feed.
         load.verifiesFromFeed |= overloads.parseKind(target.urls.isEmpty()) == Overload.Kind.HEAVY_WRITER;
         RunSettings settings = load.createSettings();

@@ -147,6 +147,7 @@ class BenchCommandTest {
         "--fault external --start-at 1, --start-at has no effect with --fault",
         "--fault external --one-shot-rate 2, --one-shot-rate has no effect with --fault",
         "--fault external --verify-from-feed, --verify-from-feed has no effect with --fault",
+        "--fault external --upgrade-to build, --upgrade-to has no effect without --fault upgrade",
         "--start-file start --start-at 1, --start-at has no effect with --start-file",
         "--nodes 5, --nodes has no effect with --url"
     })

@@ -11,12 +11,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /** Injects one fault, and holds it. The caller heals it. */
 final class FaultInjection {
     private static final long HOLD_MS = 5_000;
     private static final long LONG_HOLD_MS = 10_000;
     private static final long NODE_LOSS_HOLD_MS = 25_000;
+    private static final Duration SLOWDOWN_DURATION = Duration.ofSeconds(20);
+    private static final Duration SYNC_DELAY = Duration.ofSeconds(1);
     private static final int OVERLAP_STEP_COUNT = 6;
     private static final List<Duration> CLOCK_OFFSETS = List.of(
             Duration.ofSeconds(30),
@@ -29,7 +32,8 @@ final class FaultInjection {
     private final FaultyCluster cluster;
     private final RecordedLoad load;
     private final SplittableRandom random;
-    private final Duration maxExtension;
+    private final FaultRun.Settings settings;
+    private final BooleanSupplier readinessWait;
     private final List<PartitionStatus> partitions;
     /** All nodes in a random order. Most faults hit the first. */
     private final List<Integer> nodeIds;
@@ -39,8 +43,15 @@ final class FaultInjection {
     private final Set<Integer> unwritablePartitions = new TreeSet<>();
     private long startNs;
 
-    FaultInjection(FaultyCluster cluster, RecordedLoad load, SplittableRandom random, Duration maxExtension) {
-        this.maxExtension = maxExtension;
+    /** {@code readinessWait} blocks until every node is ready, and returns false after a timeout. */
+    FaultInjection(
+            FaultyCluster cluster,
+            RecordedLoad load,
+            SplittableRandom random,
+            FaultRun.Settings settings,
+            BooleanSupplier readinessWait) {
+        this.settings = settings;
+        this.readinessWait = readinessWait;
         this.cluster = cluster;
         this.load = load;
         this.random = random;
@@ -70,6 +81,10 @@ final class FaultInjection {
             case RESTART_ALL -> killNodes(nodeIds, 1_000);
             case OVERLAP -> overlapFaults();
             case CLOCK_JUMP -> shiftClock();
+            case SLOW_NODE -> throttleNode();
+            case SLOW_DISK -> delaySyncs();
+            case SITE_LOSS -> powerOffSite();
+            case UPGRADE -> upgradeNodes();
             case REGION_LOSS -> killNodes(selectRegionReplicas(), LONG_HOLD_MS);
             case NODE_LOSS ->
                 eraseDisk(NODE_LOSS_HOLD_MS) + "; " + countRemainingReplicas() + " of its replicas were not replaced";
@@ -82,6 +97,10 @@ final class FaultInjection {
                         LONG_HOLD_MS);
             case OVERLOAD -> Overload.floodGateway(load, random.nextInt(load.gateways.getCount()));
             case SLOW_CLIENT -> SlowClient.stallStream(load, random.nextInt(load.gateways.getCount()));
+            case NONE -> {
+                holdFault(List.of(), LONG_HOLD_MS);
+                yield "no fault";
+            }
             case EXTERNAL -> throw new IllegalArgumentException("--fault external needs --url, and no other fault");
         };
         return new Fault(
@@ -188,6 +207,52 @@ final class FaultInjection {
         return "shifted the clock of %d by %s".formatted(nodeId, offset);
     }
 
+    private String throttleNode() throws IOException {
+        load.startGatewayPause();
+        startFault(List.of());
+        long stoppedPercent = SlowProcess.throttleProcess(cluster.getProcessId(nodeId), SLOWDOWN_DURATION);
+        return "stopped %d for %d%% of the time".formatted(nodeId, stoppedPercent);
+    }
+
+    private String delaySyncs() {
+        // A node without replicas, such as a new one, may never sync.
+        int targetId = nodeIds.stream()
+                .filter(id -> partitions.stream()
+                        .anyMatch(partition -> partition.getReplicasList().contains(id)))
+                .findFirst()
+                .orElseThrow();
+        SlowDisk disk = cluster.getSlowDisk(targetId);
+        disk.setSyncDelay(SYNC_DELAY);
+        holdFault(List.of(), SLOWDOWN_DURATION.toMillis());
+        long syncCount = disk.countDelayedSyncs();
+        if (syncCount == 0) {
+            throw new IllegalStateException("the slow-disk fault delayed no sync of node " + targetId);
+        }
+        return "delayed %d syncs of %d by %d ms".formatted(syncCount, targetId, SYNC_DELAY.toMillis());
+    }
+
+    /** Every partition must stay writable, because its replicas belong in different sites. */
+    private String powerOffSite() {
+        List<Integer> targetIds = cluster.getSiteNodeIds(nodeId);
+        load.startGatewayPause();
+        cluster.powerOffNodes(targetIds);
+        holdFault(List.of(), LONG_HOLD_MS);
+        return "lost %s with %s".formatted(FaultyCluster.getSite(nodeId), targetIds);
+    }
+
+    private String upgradeNodes() {
+        startFault(List.of());
+        List<Integer> upgradedIds = new ArrayList<>();
+        for (int targetId : nodeIds) {
+            cluster.upgradeNode(targetId, settings.upgradeClassPath());
+            upgradedIds.add(targetId);
+            if (!readinessWait.getAsBoolean()) {
+                break;
+            }
+        }
+        return "replaced the programs of " + upgradedIds;
+    }
+
     /** Each fault hits the recovery from the one before. */
     private String overlapFaults() {
         List<String> steps = new ArrayList<>();
@@ -235,16 +300,20 @@ final class FaultInjection {
                 .count();
     }
 
-    /** Starts the fault's interval, in which {@code failedNodeIds} cannot store updates. */
     private void holdFault(List<Integer> failedNodeIds, long holdMs) {
+        startFault(failedNodeIds);
+        Waits.sleepMs(holdMs);
+        if (settings.maxFaultExtension().isPositive()) {
+            waitForAppliedUpdates();
+        }
+    }
+
+    /** Starts the fault's interval, in which only the partitions that need {@code failedNodeIds} may refuse updates. */
+    private void startFault(List<Integer> failedNodeIds) {
         startNs = load.history.getTimeNs();
         for (PartitionStatus partition : partitions) {
             (hasMajorityWithout(partition, failedNodeIds) ? writablePartitions : unwritablePartitions)
                     .add(partition.getPartition());
-        }
-        Waits.sleepMs(holdMs);
-        if (maxExtension.isPositive()) {
-            waitForAppliedUpdates();
         }
     }
 
@@ -259,7 +328,7 @@ final class FaultInjection {
                             .forEach(write -> idlePartitions.remove(write.partition()));
                     return idlePartitions.isEmpty();
                 },
-                maxExtension);
+                settings.maxFaultExtension());
     }
 
     private static boolean hasMajorityWithout(PartitionStatus partition, List<Integer> failedNodeIds) {

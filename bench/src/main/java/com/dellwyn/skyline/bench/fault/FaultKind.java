@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /** The faults that a run can inject. docs/guarantees.md describes each. */
@@ -26,11 +27,16 @@ public enum FaultKind {
     OVERLAP(3),
     // The faults from here on need a special cluster or load, and are not part of the random mix.
     CLOCK_JUMP(3),
+    SLOW_NODE(3),
+    SLOW_DISK(3),
+    SITE_LOSS(3),
+    UPGRADE(3),
     REGION_LOSS(5),
     NODE_LOSS(4),
     CONTROL_LOSS(6),
     OVERLOAD(1),
     SLOW_CLIENT(1),
+    NONE(1),
     EXTERNAL(1);
 
     private static final String RANDOM_MIX_NAME = "random";
@@ -64,8 +70,20 @@ public enum FaultKind {
         return minNodeCount;
     }
 
+    /** Returns the target of a single failure or planned change. A run without a fault has the strictest. */
+    public Optional<FaultTarget> findTarget() {
+        return switch (this) {
+            case KILL, RESTART -> Optional.of(FaultTarget.CRASH);
+            case PAUSE, PARTITION, ONE_WAY_PARTITION, LINK_LOSS, SLOW_NODE, SLOW_DISK ->
+                Optional.of(FaultTarget.GRAY_FAILURE);
+            case SITE_LOSS -> Optional.of(FaultTarget.SITE_LOSS);
+            case UPGRADE, NONE -> Optional.of(FaultTarget.PLANNED_CHANGE);
+            default -> Optional.empty();
+        };
+    }
+
     boolean needsProxies() {
-        return EnumSet.of(PARTITION, ONE_WAY_PARTITION, LINK_LOSS, OLD_DISK_LAGGING, OVERLAP)
+        return EnumSet.of(PARTITION, ONE_WAY_PARTITION, LINK_LOSS, OLD_DISK_LAGGING, OVERLAP, SITE_LOSS)
                 .contains(this);
     }
 

@@ -7,6 +7,8 @@ import com.dellwyn.skyline.bench.history.History.Interval;
 import com.dellwyn.skyline.bench.history.History.Staleness;
 import com.dellwyn.skyline.bench.history.History.Write;
 import com.dellwyn.skyline.bench.history.HistoryChecker;
+import com.dellwyn.skyline.bench.history.Impact;
+import com.dellwyn.skyline.bench.history.ImpactMeter;
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.RecoveryTimes;
 import com.dellwyn.skyline.bench.history.RecoveryTimes.Recovery;
@@ -32,16 +34,16 @@ public final class FaultReport {
     /** A signal is delivered shortly after it is sent. */
     private static final long INJECTION_DELAY_NS = Duration.ofMillis(50).toNanos();
 
-    /** The next fault may delay an update that was acknowledged this long before it. */
-    private static final long NEXT_FAULT_MARGIN_NS = Duration.ofSeconds(2).toNanos();
-
     private final History history;
     private final Violations violations;
     private final HistoryChecker checker;
     private final RecoveryTimes times;
     private final AnswerDelays delays;
+    private final ImpactMeter impacts;
+    private final Map<String, Object> runImpact = new LinkedHashMap<>();
     private final List<Map<String, Object>> rows = new ArrayList<>();
     private final List<Map<String, Object>> periods = new ArrayList<>();
+    private int missedKillTargetCount;
     private int missedTargetCount;
 
     FaultReport(History history, Violations violations, HistoryChecker checker) {
@@ -50,6 +52,7 @@ public final class FaultReport {
         this.checker = checker;
         times = new RecoveryTimes(history);
         delays = new AnswerDelays(history);
+        impacts = new ImpactMeter(history);
     }
 
     public Violations getViolations() {
@@ -90,7 +93,8 @@ public final class FaultReport {
         totals.put("exports_verified", (long) history.exports.size());
         totals.put("healthy_ms", sumMillis(history.healthyIntervals));
         totals.put("recorder_stalled_ms", sumMillis(history.recorderStalls));
-        totals.put("kill_targets_missed", (long) missedTargetCount);
+        totals.put("kill_targets_missed", (long) missedKillTargetCount);
+        totals.put("targets_missed", (long) missedTargetCount);
         for (Promise promise : Promise.values()) {
             totals.put(promise + "_violations", violations.getCount(promise));
         }
@@ -99,8 +103,9 @@ public final class FaultReport {
 
     /** Returns the exit code, which is 1 after any violation. */
     public int printReport(boolean printsJson, PrintWriter out) {
+        Map<String, Object> fields = new LinkedHashMap<>(runImpact);
+        fields.putAll(getTotals());
         if (printsJson) {
-            Map<String, Object> fields = new LinkedHashMap<>(getTotals());
             fields.put("faults", rows);
             fields.put("periods", periods);
             fields.put("violations", violations.getDescriptions());
@@ -108,21 +113,29 @@ public final class FaultReport {
         } else {
             rows.forEach(out::println);
             periods.forEach(out::println);
-            getTotals().forEach((name, value) -> out.printf("%-28s %d%n", name, value));
+            printImpactTable(out);
+            fields.forEach((name, value) -> out.printf("%-28s %s%n", name, value));
             violations.getDescriptions().forEach(out::println);
         }
         out.flush();
         return violations.getViolatedPromises().isEmpty() ? 0 : 1;
     }
 
+    /** {@code run} is the time from the end of the warm-up to the end of the load. */
+    void addRun(Interval run) {
+        putDelays(runImpact, impacts.measureImpact(run));
+    }
+
     /** The period after the repair of {@code fault} lasts until {@code nextFaultNs}. */
     void addFault(Fault fault, long nextFaultNs) {
+        long endNs = nextFaultNs - Impact.FAULT_MARGIN_NS;
         var interval = new Interval(
                 fault.interval().startNs() + INJECTION_DELAY_NS,
                 fault.interval().endNs());
         List<Integer> partitions = times.findActivePartitions(interval.startNs());
         checkPartitions(fault, interval, partitions);
         Map<String, Object> row = addRow(fault.kind().toString(), fault.interval());
+        putImpact(row, fault.kind(), Impact.createFaultInterval(fault.interval().startNs(), endNs));
         row.put("idle_partition_count", history.getPartitionCount() - partitions.size());
         row.put("description", fault.description());
         Recovery recovery = times.measureRecovery(fault.interval().startNs(), partitions);
@@ -132,11 +145,11 @@ public final class FaultReport {
         row.put("answered_percent", times.getQueryPercentWithCuts(secondHalf, 1));
         row.put("advanced_percent", times.getQueryPercentWithCuts(secondHalf, 2));
         putAnswerFigures(row, "", fault.interval());
-        putAnswerFigures(row, "_after_heal", new Interval(interval.endNs(), nextFaultNs - NEXT_FAULT_MARGIN_NS));
+        putAnswerFigures(row, "_after_heal", new Interval(interval.endNs(), endNs));
         if (fault.kind() == FaultKind.KILL
                 && (recovery.writesMs().orElse(Long.MAX_VALUE) > KILL_WRITES_TARGET_MS
                         || recovery.freshMs().orElse(Long.MAX_VALUE) > KILL_FRESH_TARGET_MS)) {
-            missedTargetCount++;
+            missedKillTargetCount++;
         }
     }
 
@@ -157,7 +170,9 @@ public final class FaultReport {
         for (long startNs = run.startNs(); startNs < run.endNs(); startNs += PERIOD_NS) {
             Map<String, Object> period = new LinkedHashMap<>();
             period.put("start_ms", startNs / 1_000_000);
-            putAnswerFigures(period, "", new Interval(startNs, Math.min(startNs + PERIOD_NS, run.endNs())));
+            var interval = new Interval(startNs, Math.min(startNs + PERIOD_NS, run.endNs()));
+            putDelays(period, impacts.measureImpact(interval));
+            putAnswerFigures(period, "", interval);
             periods.add(period);
         }
     }
@@ -189,22 +204,39 @@ public final class FaultReport {
         Histogram delaysMs = delays.measureDelaysMs(interval);
         row.put("delay_p99" + suffix + "_ms", delaysMs.getValueAtPercentile(99));
         row.put("delay_max" + suffix + "_ms", delaysMs.getMaxValue());
-        row.put("reset" + suffix + "_percent", computeResetPercent(interval));
+        row.put("reset" + suffix + "_percent", roundPercent(impacts.computeResetPercent(interval)));
     }
 
-    /** Returns the share of the standing queries that needed a reset within {@code interval}, to one decimal. */
-    private double computeResetPercent(Interval interval) {
-        long resetCount = history.restarts.stream()
-                .filter(restart -> restart.isReset()
-                        && restart.timeNs() >= interval.startNs()
-                        && restart.timeNs() <= interval.endNs())
-                .map(History.Restart::queryName)
-                .distinct()
-                .count();
-        long queryCount = history.queries.stream()
-                .filter(History.QueryTrace::requiresFreshness)
-                .count();
-        return Math.ceilDiv(1000 * resetCount, Math.max(1, queryCount)) / 10.0;
+    private void putImpact(Map<String, Object> row, FaultKind kind, Interval interval) {
+        Impact impact = impacts.measureImpact(interval);
+        putDelays(row, impact);
+        row.put("reset_total_percent", roundPercent(impact.resetPercent()));
+        kind.findTarget().ifPresent(target -> {
+            row.put("target", target.toString());
+            row.put("target_met", target.isMetBy(impact));
+            missedTargetCount += target.isMetBy(impact) ? 0 : 1;
+        });
+    }
+
+    private static void putDelays(Map<String, Object> row, Impact impact) {
+        row.put("end_to_end_p99_ms", impact.p99Ms());
+        row.put("end_to_end_max_ms", impact.maxMs());
+        row.put("late_percent", roundPercent(impact.latePercent()));
+    }
+
+    /** Rounds up to two decimals, so that 0 means none. */
+    private static double roundPercent(double percent) {
+        return Math.ceil(100 * percent) / 100;
+    }
+
+    private void printImpactTable(PrintWriter out) {
+        List<String> columns =
+                List.of("fault", "end_to_end_max_ms", "late_percent", "reset_total_percent", "target_met", "target");
+        String format = "%-18s %18s %13s %20s %11s  %s%n";
+        out.printf(format, columns.toArray());
+        rows.forEach(row -> out.printf(
+                format,
+                columns.stream().map(column -> row.getOrDefault(column, "-")).toArray()));
     }
 
     private Map<String, Object> addRow(String name, Interval interval) {

@@ -39,9 +39,15 @@ public final class FaultRun {
     /**
      * The faults repeat in the order of {@code kinds} until {@code duration} has passed, and each runs at least once.
      * A fault lasts up to {@code maxFaultExtension} longer while a partition with a majority has applied no update.
+     * An upgrade starts the build in {@code upgradeClassPath}.
      */
     public record Settings(
-            Workload workload, List<FaultKind> kinds, Duration warmup, Duration duration, Duration maxFaultExtension) {}
+            Workload workload,
+            List<FaultKind> kinds,
+            Duration warmup,
+            Duration duration,
+            Duration maxFaultExtension,
+            String upgradeClassPath) {}
 
     private final Settings settings;
     private final Endpoints endpoints;
@@ -107,8 +113,13 @@ public final class FaultRun {
                 || history.getTimeNs() - startNs < settings.duration().toNanos()) {
             FaultKind kind = kinds.get(faults.size() % kinds.size());
             logEvent("injecting " + kind);
-            Fault fault =
-                    new FaultInjection(cluster, load, random.split(), settings.maxFaultExtension()).injectFault(kind);
+            Fault fault = new FaultInjection(
+                            cluster,
+                            load,
+                            random.split(),
+                            settings,
+                            () -> waitForNodes(cluster, history.getTimeNs(), _ -> false))
+                    .injectFault(kind);
             faults.add(fault);
             if (kind == FaultKind.SLOW_CLIENT) {
                 history.healthyIntervals.add(fault.interval());
@@ -204,6 +215,7 @@ public final class FaultRun {
         var checker = new HistoryChecker(history, load.feed, load.violations);
         saveTrucks(checker.checkHistory());
         var report = new FaultReport(history, load.violations, checker);
+        report.addRun(new Interval(startNs, loadEndNs));
         if (faults.isEmpty()) {
             report.addObservedOutages(startNs);
             report.addPeriods(new Interval(startNs, loadEndNs));

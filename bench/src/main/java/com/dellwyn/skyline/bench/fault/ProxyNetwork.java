@@ -2,9 +2,11 @@ package com.dellwyn.skyline.bench.fault;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +28,7 @@ final class ProxyNetwork implements AutoCloseable {
     }
 
     private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
+    private final Map<Link, Duration> delays = new ConcurrentHashMap<>();
     /** Each socket, with the direction of the bytes that are read from it. */
     private final Map<Socket, Link> sockets = new ConcurrentHashMap<>();
 
@@ -42,6 +45,11 @@ final class ProxyNetwork implements AutoCloseable {
     /** Blocks what {@code fromNodeId} sends to {@code toNodeId}, whichever of them opened the connection. */
     void blockLink(int fromNodeId, int toNodeId) {
         blockedLinks.add(new Link(fromNodeId, toNodeId));
+    }
+
+    /** Delays what {@code fromNodeId} sends to {@code toNodeId} on the connections that are opened from now on. */
+    void delayLink(int fromNodeId, int toNodeId, Duration delay) {
+        delays.put(new Link(fromNodeId, toNodeId), delay);
     }
 
     /** With {@code resetsConnections}, the delayed bytes are lost with their connections. */
@@ -90,9 +98,11 @@ final class ProxyNetwork implements AutoCloseable {
 
     private void copyBytes(Socket source, Socket target, Link link) {
         byte[] buffer = new byte[BUFFER_BYTES];
-        try {
+        Duration delay = delays.get(link);
+        try (InputStream delayed = delay == null ? null : new DelayedSource(source.getInputStream(), delay)) {
+            InputStream input = delayed == null ? source.getInputStream() : delayed;
             target.setTcpNoDelay(true);
-            for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
+            for (int length; (length = input.read(buffer)) >= 0; ) {
                 waitUntilUnblocked(link);
                 if (source.isClosed()) {
                     break;

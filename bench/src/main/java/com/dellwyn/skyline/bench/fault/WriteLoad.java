@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.bench.history.History;
+import com.dellwyn.skyline.bench.history.History.ScheduledWrite;
 import com.dellwyn.skyline.bench.history.History.Write;
 import com.dellwyn.skyline.bench.history.PackedRecords;
 import com.dellwyn.skyline.bench.workload.FleetGenerator;
@@ -25,13 +26,14 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
  * Sends and records four streams of updates.
  *
  * <ul>
  *   <li>The workload's updates go through the client library. One position in 20 is replaced by that of another truck,
- *       so witnesses and rivals change partition.
+ *       so witnesses and rivals change partition. Their end-to-end delay is measured.
  *   <li>Crossing trucks jump between regions, through random gateways and without retries, so their updates race and
  *       have unknown outcomes. No truck dominates them, so every answer shows a lost or doubled one.
  *   <li>Reordered trucks get removals, bookings and partial updates whose times are out of order, from before they
@@ -79,7 +81,7 @@ final class WriteLoad {
         for (int index = 0; index < generator.getTruckCount(); index++) {
             Update update = generator.createFullUpdate(index);
             packedFleet.add(PackedRecords.packUpdate(update));
-            submitUpdate(update);
+            submitUpdate(stampUpdate(update), _ -> {});
         }
         waitForResults();
         history.writes.stream()
@@ -91,7 +93,7 @@ final class WriteLoad {
     void startStreams(LoadTasks tasks) {
         long startNs = history.getTimeNs();
         SplittableRandom jumpRandom = workload.createRandom(100);
-        tasks.repeatTask(BATCHES_PER_SECOND, () -> submitDueUpdates((history.getTimeNs() - startNs) / 1e9, jumpRandom));
+        tasks.repeatTask(BATCHES_PER_SECOND, () -> submitDueUpdates(startNs, jumpRandom));
         SplittableRandom crossingRandom = workload.createRandom(101);
         tasks.repeatTask(CROSSING_TRUCK_COUNT, () -> {
             Update update = createCrossingUpdate(crossingRandom);
@@ -100,8 +102,8 @@ final class WriteLoad {
         SplittableRandom reorderingRandom = workload.createRandom(110);
         tasks.repeatTask(
                 REORDERED_UPDATES_PER_SECOND,
-                () -> submitStampedUpdate(
-                        createReorderedUpdate((history.getTimeNs() - startNs) / 1e9, reorderingRandom)));
+                () -> submitUpdate(
+                        createReorderedUpdate((history.getTimeNs() - startNs) / 1e9, reorderingRandom), _ -> {}));
         double probesPerSecond =
                 Math.max(MIN_PROBES_PER_PARTITION_PER_SECOND, MIN_PROBES_PER_SECOND / probePositions.size());
         probePositions.keySet().forEach(partition -> {
@@ -167,17 +169,19 @@ final class WriteLoad {
         return "crossing-" + index;
     }
 
-    private void submitDueUpdates(double seconds, SplittableRandom random) {
+    private void submitDueUpdates(long startNs, SplittableRandom random) {
+        double seconds = (history.getTimeNs() - startNs) / 1e9;
         while (generator.getNextUpdateSeconds() <= seconds) {
+            long scheduledNs = startNs + (long) (generator.getNextUpdateSeconds() * 1e9);
             Update update = generator.createNextUpdate();
-            boolean jumps = update.getFixesCount() > 0 && random.nextInt(JUMP_INTERVAL) == 0;
+            if (update.getFixesCount() > 0 && random.nextInt(JUMP_INTERVAL) == 0) {
+                update = update.toBuilder()
+                        .clearFixes()
+                        .addAllFixes(drawPosition(random))
+                        .build();
+            }
             submitUpdate(
-                    jumps
-                            ? update.toBuilder()
-                                    .clearFixes()
-                                    .addAllFixes(drawPosition(random))
-                                    .build()
-                            : update);
+                    stampUpdate(update), write -> history.scheduledWrites.add(new ScheduledWrite(scheduledNs, write)));
         }
     }
 
@@ -221,15 +225,11 @@ final class WriteLoad {
         return PackedRecords.unpackUpdate(packedFleet.get(truckIndex)).getFixesList();
     }
 
-    private void submitUpdate(Update unstamped) {
-        submitStampedUpdate(stampUpdate(unstamped));
-    }
-
-    private void submitStampedUpdate(Update update) {
+    private void submitUpdate(Update update, Consumer<Write> listener) {
         long sentNs = history.getTimeNs();
         pendingCount.incrementAndGet();
         var _ = writer.submit(update).thenAccept(result -> {
-            recordWrite(update, sentNs, result);
+            listener.accept(recordWrite(update, sentNs, result));
             pendingCount.decrementAndGet();
         });
     }
@@ -240,10 +240,12 @@ final class WriteLoad {
         return update.toBuilder().setObservedAtMs(timeMs).build();
     }
 
-    private void recordWrite(Update update, long sentNs, UpdateResult result) {
-        history.writes.add(new Write(update, sentNs, history.getTimeNs(), result));
+    private Write recordWrite(Update update, long sentNs, UpdateResult result) {
+        var write = new Write(update, sentNs, history.getTimeNs(), result);
+        history.writes.add(write);
         if (!result.hasError()) {
             recentResults.put(ThreadLocalRandom.current().nextInt(RECENT_WRITE_COUNT), result);
         }
+        return write;
     }
 }

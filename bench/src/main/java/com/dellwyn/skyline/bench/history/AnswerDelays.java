@@ -52,7 +52,7 @@ public final class AnswerDelays {
     }
 
     /** Returns the number of frames before the one that the client held at {@code timeNs}. */
-    private static int countFramesBefore(List<Frame> frames, long timeNs) {
+    static int countFramesBefore(List<Frame> frames, long timeNs) {
         int low = 0;
         for (int high = frames.size(); high - low > 1; ) {
             int middle = (low + high) >>> 1;

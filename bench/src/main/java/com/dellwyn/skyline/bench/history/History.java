@@ -74,6 +74,9 @@ public final class History {
         }
     }
 
+    /** An update of an open-loop writer that retries on other gateways, as the client libraries do. */
+    public record ScheduledWrite(long scheduledNs, Write write) {}
+
     /** {@code response} is null if the truck was absent. */
     public record Read(
             String truckId,
@@ -148,6 +151,10 @@ public final class History {
     }
 
     public final Queue<Write> writes = new ConcurrentLinkedQueue<>();
+
+    /** The writes whose end-to-end delay is measured. They are in {@link #writes} too. */
+    public final Queue<ScheduledWrite> scheduledWrites = new ConcurrentLinkedQueue<>();
+
     public final Queue<Read> reads = new ConcurrentLinkedQueue<>();
     public final Queue<QueryTrace> queries = new ConcurrentLinkedQueue<>();
     public final Queue<Restart> restarts = new ConcurrentLinkedQueue<>();

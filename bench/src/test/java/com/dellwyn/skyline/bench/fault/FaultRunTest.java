@@ -30,7 +30,8 @@ final class FaultRunTest {
                         FaultKind.RESTART_ALL),
                 Duration.ZERO,
                 Duration.ZERO,
-                Duration.ofMinutes(1));
+                Duration.ofMinutes(1),
+                NodeSpawner.getOwnClassPath());
         FaultReport report;
         try (var cluster = new OwnedCluster(null, 3, 4, 0)) {
             report = FaultRun.injectFaults(settings, cluster.getCluster(), System.out::println);

@@ -40,6 +40,7 @@ public final class SimulatedNetwork {
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Set<Integer> poweredOffNodeIds = new HashSet<>();
     private final Map<Integer, Long> delaysNsByNode = new HashMap<>();
+    private final Map<Link, Long> delaysNsByLink = new HashMap<>();
     private long maxLatencyNs = 1_000_000;
 
     public SimulatedNetwork(Simulation simulation) {
@@ -68,6 +69,11 @@ public final class SimulatedNetwork {
     /** Adds {@code delay} to each packet between {@code nodeId} and another node. Of two nodes' delays the larger applies. */
     public void setNodeDelay(int nodeId, Duration delay) {
         delaysNsByNode.put(nodeId, delay.toNanos());
+    }
+
+    /** Adds {@code delay} to each packet from {@code fromNodeId} to {@code toNodeId}. */
+    public void setLinkDelay(int fromNodeId, int toNodeId, Duration delay) {
+        delaysNsByLink.put(new Link(fromNodeId, toNodeId), delay.toNanos());
     }
 
     public void setMaxLatency(Duration latency) {
@@ -139,6 +145,7 @@ public final class SimulatedNetwork {
         long delayNs = fromNodeId == toNodeId
                 ? 0
                 : Math.max(delaysNsByNode.getOrDefault(fromNodeId, 0L), delaysNsByNode.getOrDefault(toNodeId, 0L));
+        delayNs += delaysNsByLink.getOrDefault(new Link(fromNodeId, toNodeId), 0L);
         return delayNs + simulation.getRandom().nextLong(maxLatencyNs / 10, maxLatencyNs);
     }
 }

@@ -47,12 +47,18 @@ final class ClusterRun {
 
     /** Founds the cluster, stores the fleet, and runs until every query is fresh. */
     void startLoad(Duration maxRequestInterval) {
+        startLoad(maxRequestInterval, 3, 0.8);
+    }
+
+    /** Each gateway gets one client, which can resume its queries with {@code resumeProbability}. */
+    void startLoad(Duration maxRequestInterval, int queriesPerGateway, double resumeProbability) {
         cluster.start();
         requests.writeUpdates(IntStream.range(0, clients.generator.truckCount)
                 .mapToObj(clients.generator::createFullUpdate)
                 .toList());
         for (SimulatedMachine machine : cluster.machines) {
-            watchers.add(new WatchClient(clients, machine.getNodeId(), 3, simulation.drawBoolean(0.8)));
+            watchers.add(new WatchClient(
+                    clients, machine.getNodeId(), queriesPerGateway, simulation.drawBoolean(resumeProbability)));
         }
         repeatWhile(() -> isLoaded, maxRequestInterval, requests::sendRandomRequest);
         repeatWhile(
@@ -129,7 +135,7 @@ final class ClusterRun {
         awaitCondition(WRITE_RECOVERY_TIMEOUT, "a truck takes no update", hasWrittenAll);
     }
 
-    private void awaitFreshQueries() {
+    void awaitFreshQueries() {
         long[] cut = requests.getAcknowledgedCut();
         simulation.requireWithin(
                 QUERY_RECOVERY_TIMEOUT,

@@ -23,6 +23,7 @@ import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Sends updates, reads, one-shot queries and exports to random gateways without retries, and records the responses. */
@@ -70,7 +71,11 @@ final class RequestLoad {
     }
 
     void writeUpdates(List<Update> updates) {
-        int gatewayId = clients.drawGatewayId();
+        writeUpdates(clients.drawGatewayId(), updates, _ -> {});
+    }
+
+    /** {@code listener} gets the recorded result of each update. */
+    void writeUpdates(int gatewayId, List<Update> updates, Consumer<History.Write> listener) {
         long sentNs = simulation.getTimeNs();
         UpdateRequest request =
                 UpdateRequest.newBuilder().addAllUpdates(updates).build();
@@ -85,7 +90,9 @@ final class RequestLoad {
             List<UpdateResult> results =
                     response.map(UpdateResponse::getResultsList).orElse(Collections.nCopies(updates.size(), failure));
             for (int index = 0; index < updates.size(); index++) {
-                recordWrite(new History.Write(updates.get(index), sentNs, simulation.getTimeNs(), results.get(index)));
+                var write = new History.Write(updates.get(index), sentNs, simulation.getTimeNs(), results.get(index));
+                recordWrite(write);
+                listener.accept(write);
             }
             writeCalls.add(new WriteCall(
                     gatewayId,

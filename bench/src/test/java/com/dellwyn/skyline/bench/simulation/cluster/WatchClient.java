@@ -66,6 +66,10 @@ final class WatchClient {
         simulation.repeat(TICK.multipliedBy(2), this::onTick);
     }
 
+    int getGatewayId() {
+        return gatewayId;
+    }
+
     /** Applies the client libraries' rule: after a stale frame or none, leave an incomplete gateway if another is complete. */
     void enableReachabilityChecks() {
         checksReachability = true;

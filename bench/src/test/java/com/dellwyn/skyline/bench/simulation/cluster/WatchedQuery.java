@@ -98,6 +98,7 @@ final class WatchedQuery implements PackedChanges.Visitor {
                         "%s is reset on gateway %d from cut %s to %s",
                         trace.name(), gatewayId, Longs.asList(cut), Longs.asList(frameCut));
                 resets.add(new Reset(nowNs, Longs.asList(cut), firstAnswer));
+                clients.history.restarts.add(new History.Restart(trace.name(), nowNs, true));
             }
         }
         PackedChanges.decode(answer.getChanges(), this);
