@@ -108,14 +108,6 @@ public record FloatVector(float lane) implements Vector<Float> {
         return mask.isSet() ? mul(other) : this;
     }
 
-    public FloatVector fma(float factor, float addend) {
-        return new FloatVector(Math.fma(lane, factor, addend));
-    }
-
-    public FloatVector fma(Vector<Float> factor, Vector<Float> addend) {
-        return fma(((FloatVector) factor).lane, ((FloatVector) addend).lane);
-    }
-
     public float reduceLanes(VectorOperators.Associative operator) {
         return lane;
     }

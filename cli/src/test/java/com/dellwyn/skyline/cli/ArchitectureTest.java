@@ -146,6 +146,15 @@ final class ArchitectureTest {
     }
 
     @Test
+    void nothingUsesFusedMultiplyAdd() {
+        noClasses()
+                .should()
+                .callMethodWhere(target(nameMatching("fma")))
+                .because("without the instruction, the JVM computes it with BigDecimal")
+                .check(CLASSES);
+    }
+
+    @Test
     void oracleSharesOnlyTheApiWithTheProduct() {
         classes()
                 .that()

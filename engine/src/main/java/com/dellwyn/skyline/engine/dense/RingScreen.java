@@ -75,7 +75,9 @@ final class RingScreen {
             FloatVector dy = FloatVector.fromArray(FLOATS, fixes, count + fix).sub(y);
             FloatVector dz =
                     FloatVector.fromArray(FLOATS, fixes, 2 * count + fix).sub(z);
-            IntVector rings = dx.fma(dx, dy.fma(dy, dz.mul(dz)))
+            IntVector rings = dx.mul(dx)
+                    .add(dy.mul(dy))
+                    .add(dz.mul(dz))
                     .sqrt()
                     .mul(ringsPerCm)
                     .sub(shift)
@@ -91,7 +93,10 @@ final class RingScreen {
                         rings.selectFrom(IntVector.fromArray(INTS, ringBounds, ring)),
                         rings.compare(VectorOperators.GE, ring));
             }
-            bounds = survivals.reinterpretAsFloats().fma(FloatVector.fromArray(FLOATS, fixes, 3 * count + fix), bounds);
+            bounds = survivals
+                    .reinterpretAsFloats()
+                    .mul(FloatVector.fromArray(FLOATS, fixes, 3 * count + fix))
+                    .add(bounds);
         }
         // Rounds each lane up to a multiple of 2^-23. Unlike that of floats, a sum of integers does not depend on the
         // order.
@@ -108,16 +113,19 @@ final class RingScreen {
         FloatVector xs = FloatVector.fromArray(FLOATS, tile.xs, first);
         FloatVector ys = FloatVector.fromArray(FLOATS, tile.ys, first);
         FloatVector zs = FloatVector.fromArray(FLOATS, tile.zs, first);
-        FloatVector shifts = FloatVector.fromArray(FLOATS, tile.shifts, first).neg();
+        FloatVector shifts = FloatVector.fromArray(FLOATS, tile.shifts, first);
         FloatVector ringsPerCm = FloatVector.broadcast(FLOATS, tile.ringsPerCm);
         FloatVector bounds = FloatVector.zero(FLOATS);
         for (int fix = 0; fix < count; fix++) {
             FloatVector dx = xs.sub(fixes[fix]);
             FloatVector dy = ys.sub(fixes[count + fix]);
             FloatVector dz = zs.sub(fixes[2 * count + fix]);
-            IntVector rings = dx.fma(dx, dy.fma(dy, dz.mul(dz)))
+            IntVector rings = dx.mul(dx)
+                    .add(dy.mul(dy))
+                    .add(dz.mul(dz))
                     .sqrt()
-                    .fma(ringsPerCm, shifts)
+                    .mul(ringsPerCm)
+                    .sub(shifts)
                     .add(ROUNDING_BIAS)
                     .reinterpretAsInts()
                     .max(BIAS_BITS)

@@ -50,7 +50,9 @@ public final class ControlAgent implements AutoCloseable {
     /** A zone that cannot load must not keep the node from taking updates. */
     private static final long ZONE_LOAD_TIMEOUT_MS = 30_000;
 
-    private static final long ZONE_HANDOVER_TIMEOUT_MS = 20_000;
+    /** With the leaderships and the gateway, a stop takes less than the 30 s that Kubernetes allows by default. */
+    private static final long ZONE_HANDOVER_TIMEOUT_MS = 13_000;
+
     private static final long MAX_LEADERSHIP_SPACING_MS = 8000;
 
     /** A busy successor builds the certificates and the streams of about this many trucks per millisecond. */

@@ -31,6 +31,8 @@ final class ApiMetrics {
     private final UpdateTimer updateTimer;
     private final Counter appliedCounter;
     private final Counter supersededCounter;
+    private final Counter sentBackupCounter;
+    private final Counter failedBackupCounter;
     private final Map<String, Counter> failedCountersByCode = new ConcurrentHashMap<>();
     private final Map<String, Timer> timersByRoute = new ConcurrentHashMap<>();
 
@@ -39,6 +41,8 @@ final class ApiMetrics {
         this.registry = registry;
         appliedCounter = createCounter("applied", "OK");
         supersededCounter = createCounter("superseded", "OK");
+        sentBackupCounter = registry.counter("skyline.backups", "outcome", "sent");
+        failedBackupCounter = registry.counter("skyline.backups", "outcome", "failed");
     }
 
     /** A decorator. The label is the pattern of the route, so a client cannot add series. */
@@ -75,6 +79,10 @@ final class ApiMetrics {
         }
         appliedCounter.increment(appliedCount);
         supersededCounter.increment(supersededCount);
+    }
+
+    void countBackup(boolean isSent) {
+        (isSent ? sentBackupCounter : failedBackupCounter).increment();
     }
 
     void countFailures(String code, int updateCount) {

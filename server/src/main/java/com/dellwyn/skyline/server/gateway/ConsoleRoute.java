@@ -2,7 +2,6 @@ package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.SkylineRequest;
-import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -22,7 +21,6 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.file.HttpFile;
 import com.linecorp.armeria.server.file.MediaTypeResolver;
 import io.grpc.StatusRuntimeException;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URL;
@@ -33,7 +31,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.GZIPOutputStream;
+import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the web console from memory. Armeria's FileService opens the jar for each request, and leaves it to the GC. */
@@ -103,9 +101,13 @@ final class ConsoleRoute {
         try {
             byte[] content = Resources.toByteArray(url);
             HttpService plain = createService(path, content, HttpHeaders.of());
+            // Compressed, most of the console fits a socket's send buffer, so a slow download holds few requests here.
             HttpService compressed = createService(
-                    path, compressBytes(content), HttpHeaders.of(HttpHeaderNames.CONTENT_ENCODING, "gzip"));
-            return (context, request) -> (acceptsGzip(request) ? compressed : plain).serve(context, request);
+                    path,
+                    Gzip.compressBytes(content, Deflater.DEFAULT_COMPRESSION),
+                    HttpHeaders.of(HttpHeaderNames.CONTENT_ENCODING, "gzip"));
+            return (context, request) ->
+                    (Gzip.isAccepted(request.headers()) ? compressed : plain).serve(context, request);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -124,22 +126,5 @@ final class ConsoleRoute {
                 .cacheControl(ServerCacheControl.REVALIDATED)
                 .build()
                 .asService();
-    }
-
-    /** Compressed, most of the console fits a socket's send buffer, so a slow download holds few requests in the gateway. */
-    private static byte[] compressBytes(byte[] content) throws IOException {
-        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-        try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
-            output.write(content);
-        }
-        return compressed.toByteArray();
-    }
-
-    /** An encoding with a weight counts as absent. */
-    private static boolean acceptsGzip(HttpRequest request) {
-        return Splitter.on(',')
-                .trimResults()
-                .splitToStream(request.headers().get(HttpHeaderNames.ACCEPT_ENCODING, ""))
-                .anyMatch("gzip"::equalsIgnoreCase);
     }
 }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.gateway;
 import com.dellwyn.skyline.server.security.TokenVerifier;
 import com.dellwyn.skyline.server.transport.FileDescriptors;
 import com.linecorp.armeria.common.TlsKeyPair;
+import java.time.Duration;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,10 @@ public record GatewayOptions(
         @Nullable Supplier<TlsKeyPair> tls,
         @Nullable TokenVerifier tokenVerifier,
         Limits limits,
-        Set<String> allowedOrigins) {
+        Set<String> allowedOrigins,
+        Duration idleTimeout) {
+    /** Above the 600 s for which Google's load balancers reuse a connection, the longest of the common ones. */
+    public static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofSeconds(620);
 
     public GatewayOptions(
             String host,
@@ -30,6 +34,16 @@ public record GatewayOptions(
             @Nullable TokenVerifier tokenVerifier,
             Limits limits) {
         this(host, port, tls, tokenVerifier, limits, Set.of());
+    }
+
+    GatewayOptions(
+            String host,
+            int port,
+            @Nullable Supplier<TlsKeyPair> tls,
+            @Nullable TokenVerifier tokenVerifier,
+            Limits limits,
+            Set<String> allowedOrigins) {
+        this(host, port, tls, tokenVerifier, limits, allowedOrigins, DEFAULT_IDLE_TIMEOUT);
     }
 
     /** {@code maxUnsentBytes} is the sum over all watch streams past which those that do not read lose their share. */

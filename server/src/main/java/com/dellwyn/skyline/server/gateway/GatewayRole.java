@@ -34,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the public port: gRPC, HTTP with JSON, WebSocket, probes, metrics and the console. */
 public final class GatewayRole implements AutoCloseable {
@@ -72,6 +73,7 @@ public final class GatewayRole implements AutoCloseable {
     private final ClusterAdmin admin;
     private final QueryService queries;
     private final BacklogMonitor backlogs;
+    private final PortDrain drain;
     private final Server server;
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -87,6 +89,7 @@ public final class GatewayRole implements AutoCloseable {
         this.runtime = runtime;
         this.workers = runtime::startVirtualThread;
         this.admin = admin;
+        drain = new PortDrain(runtime);
         GatewayOptions.Limits limits = options.limits();
         queries = new QueryService(
                 runtime,
@@ -133,8 +136,11 @@ public final class GatewayRole implements AutoCloseable {
             grpc.addHealthAndReflection(createHealthService());
             OperatorRoutes.addProbes(builder, this::checkReadiness);
             OperatorRoutes.addReachability(builder, queries::checkReachability);
+            registry.getPrometheusRegistry()
+                    .register(new ClusterGauges(() -> FleetStatus.getStatus(admin, fleet), runtime));
             OperatorRoutes.addMetrics(builder, registry, workers);
             ConsoleRoute.addConsole(builder, GatewayRole.class.getClassLoader());
+            drain.addTo(builder);
             server = PublicPort.startServer(builder, options, runtime::getMonotonicNs, registry);
         } catch (RuntimeException e) {
             queries.close();
@@ -155,12 +161,18 @@ public final class GatewayRole implements AutoCloseable {
         return server.activeLocalPort();
     }
 
-    /** Ends the watch streams over up to 4 s, so that their clients reconnect elsewhere, and closes the port. */
+    /** Reports from now on that the gateway is not ready. See {@link PortDrain#announceShutdown}. */
+    public void announceShutdown(@Nullable Duration delay) {
+        drain.announceShutdown(delay);
+    }
+
+    /** Closes the port, lets calls finish, and ends the watch streams over up to 4 s, so that their clients reconnect elsewhere. */
     @Override
     public void close() {
         if (isClosed.getAndSet(true)) {
             return;
         }
+        drain.finishCalls();
         queries.close();
         backlogs.close();
         // Armeria closes the port and the connections at once, then idles for 2 s before its acceptor thread ends.
@@ -198,6 +210,9 @@ public final class GatewayRole implements AutoCloseable {
     }
 
     private Status checkReadiness() {
+        if (drain.isAnnounced()) {
+            return Status.UNAVAILABLE.withDescription("the gateway is shutting down");
+        }
         Status status = queries.checkReadiness();
         boolean hasRejoined = admin.hasRejoined();
         if (hasRejoined && admin.hasLoadedZones()) {

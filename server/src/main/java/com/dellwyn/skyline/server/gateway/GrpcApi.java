@@ -158,13 +158,14 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     @Override
     public void exportFleet(ExportRequest request, StreamObserver<ExportPage> responses) {
         UnknownFields.requireNone(request);
-        sendPages(responses, fleet::openExport);
+        var _ = sendPages(responses, fleet::openExport);
     }
 
     @Override
     public void backupFleet(BackupRequest request, StreamObserver<BackupPage> responses) {
         UnknownFields.requireNone(request);
-        sendPages(responses, fleet::openBackup);
+        var _ = sendPages(responses, fleet::openBackup)
+                .whenComplete((_, failure) -> metrics.countBackup(failure == null));
     }
 
     @Override
@@ -172,9 +173,10 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
         sendResult(responses, () -> fleet.restoreFleet(UnknownFields.requireNone(request)));
     }
 
-    private <P> void sendPages(StreamObserver<P> responses, Supplier<CompletableFuture<Fleet.Export<P>>> opener) {
+    private <P> CompletableFuture<Void> sendPages(
+            StreamObserver<P> responses, Supplier<CompletableFuture<Fleet.Export<P>>> opener) {
         PageWriter<P> writer = new PageWriter<>((ServerCallStreamObserver<P>) responses);
-        var _ = ExportPump.copyPages(opener, pageReads, workers, writer::writePage)
+        return ExportPump.copyPages(opener, pageReads, workers, writer::writePage)
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         responses.onCompleted();

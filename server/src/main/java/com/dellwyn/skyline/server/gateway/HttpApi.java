@@ -23,6 +23,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -44,11 +45,13 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.zip.Deflater;
 
 /** The HTTP and JSON form of the API. JSON is read and written on the workers, because a body can be large. */
 final class HttpApi {
     private static final int MAX_DECODER_COUNT = 3;
     static final String TRUCKS_PATH = "/v1/trucks/";
+    private static final int MIN_COMPRESSED_BYTES = 8 << 10;
     private static final MediaType JSON_LINES = MediaType.parse("application/x-ndjson");
 
     private final Fleet fleet;
@@ -259,8 +262,15 @@ final class HttpApi {
         return HttpResponse.of(result.thenApplyAsync(
                 message -> {
                     byte[] json = JsonWriter.encodeMessage(message);
+                    ResponseHeadersBuilder headers =
+                            ResponseHeaders.builder(HttpStatus.OK).contentType(MediaType.JSON);
+                    if (json.length >= MIN_COMPRESSED_BYTES
+                            && Gzip.isAccepted(context.request().headers())) {
+                        json = Gzip.compressBytes(json, Deflater.BEST_SPEED);
+                        headers.add(HttpHeaderNames.CONTENT_ENCODING, "gzip");
+                    }
                     responseBudget.addResponse(context, json.length);
-                    return HttpResponse.of(HttpStatus.OK, MediaType.JSON, json);
+                    return HttpResponse.of(headers.build(), HttpData.wrap(json));
                 },
                 workers));
     }

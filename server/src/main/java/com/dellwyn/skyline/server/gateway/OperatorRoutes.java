@@ -20,6 +20,11 @@ public final class OperatorRoutes {
 
     private OperatorRoutes() {}
 
+    /** A load balancer's probe has any Host, or none. */
+    static boolean isProbe(String path) {
+        return path.equals("/healthz") || path.equals("/readyz") || path.equals("/grpc.health.v1.Health/Check");
+    }
+
     public static void addProbes(ServerBuilder builder, Supplier<Status> readinessCheck) {
         addProbe(builder, "/healthz", (_, _) -> HttpResponse.of("ok\n"));
         addProbe(builder, "/readyz", (_, _) -> {

@@ -5,6 +5,7 @@ import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -40,16 +41,16 @@ final class OriginCheck {
         String authority = Objects.requireNonNullElse(request.authority(), "");
         String origin = request.headers().get(HttpHeaderNames.ORIGIN);
         boolean isCrossOrigin = origin != null && allowedOrigins.contains(origin);
-        if (origin != null && !isCrossOrigin && !isOriginOfAuthority(origin, authority)) {
+        if (origin != null && !isCrossOrigin && !isOwnOrigin(origin, authority, request.headers())) {
             return refuseRequest(
                     context,
-                    "Origin is \"%s\", but must match the Host \"%s\" or be in allowed_origins"
+                    "Origin is \"%s\", but must match the Host \"%s\" or be in allowed_origins. A proxy must pass on the Host header with its port"
                             .formatted(origin, authority));
         }
-        if (isHostChecked && !isLocalAuthority(authority)) {
+        if (isHostChecked && !OperatorRoutes.isProbe(context.path()) && !isLocalAuthority(authority)) {
             return refuseRequest(
                     context,
-                    "Host is \"%s\", but must be localhost or an IP address on a loopback gateway without tokens"
+                    "Host is \"%s\", but must be localhost, an IP address or the host of one of allowed_origins on a loopback gateway without tokens. A proxy must pass on the Host header"
                             .formatted(authority));
         }
         if (origin == null || !isCrossOrigin) {
@@ -63,6 +64,17 @@ final class OriginCheck {
         return request.method() == HttpMethod.OPTIONS
                 ? HttpResponse.of(PREFLIGHT_RESPONSE)
                 : delegate.serve(context, request);
+    }
+
+    /** A page can set none of these headers on a request to another origin without a preflight, which is refused. */
+    private static boolean isOwnOrigin(String origin, String authority, RequestHeaders headers) {
+        return isOriginOfAuthority(origin, authority)
+                || headers.contains("sec-fetch-site", "same-origin")
+                || isOriginOfAuthority(
+                        origin,
+                        headers.get("x-forwarded-host", authority)
+                                .split(",", 2)[0]
+                                .strip());
     }
 
     /** Browsers omit the scheme's default port, and some proxies add it. */
@@ -81,6 +93,7 @@ final class OriginCheck {
         String host = portIndex > authority.lastIndexOf(']') ? authority.substring(0, portIndex) : authority;
         return host.equalsIgnoreCase("localhost")
                 || host.equalsIgnoreCase(boundHost)
+                || allowedOrigins.stream().anyMatch(origin -> isOriginOfAuthority(origin, authority))
                 || NetUtil.isValidIpV4Address(host)
                 || NetUtil.isValidIpV6Address(host);
     }

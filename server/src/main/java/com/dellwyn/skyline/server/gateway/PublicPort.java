@@ -16,7 +16,6 @@ import java.util.function.Supplier;
 /** The settings and checks that the public port of every node has, whichever routes it serves. */
 public final class PublicPort {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
     /** The longest JWT, and as much again for the cookies and the other headers of proxies. */
     private static final int MAX_HEADER_BYTES = 2 * JwtVerifier.MAX_TOKEN_LENGTH;
@@ -44,7 +43,7 @@ public final class PublicPort {
                 .requestTimeout(REQUEST_TIMEOUT)
                 .http1MaxHeaderSize(MAX_HEADER_BYTES)
                 .http2MaxHeaderListSize(MAX_HEADER_BYTES)
-                .idleTimeout(IDLE_TIMEOUT)
+                .idleTimeout(options.idleTimeout())
                 .errorHandler(new Errors(options.limits().maxRequestBytes()))
 
                 // Errors logs each failure that is not the client's.

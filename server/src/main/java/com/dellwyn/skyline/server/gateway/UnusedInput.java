@@ -28,6 +28,11 @@ final class UnusedInput {
             return delegate.serve(context, request);
         }
         requireKnownParameters(context, rule.parameterNames());
+        String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
+        if (!encoding.equalsIgnoreCase("identity")) {
+            throw Statuses.createInvalidArgument(
+                    "Content-Encoding is \"%s\", but a request body must not be compressed".formatted(encoding));
+        }
         // The body of an HTTP/1 request for a WebSocket is the client's frames.
         if (METHODS_WITH_BODY.contains(request.method())
                 || request.headers().contains(HttpHeaderNames.UPGRADE, "websocket")) {

@@ -64,7 +64,8 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
                 .aggregateContinuation(true)
                 .maxFramePayloadLength(MAX_MESSAGE_BYTES)
                 .fallbackService((_, _) -> Errors.createResponse(
-                                Status.INVALID_ARGUMENT.withDescription("/v1/watch requires a WebSocket upgrade"))
+                                Status.INVALID_ARGUMENT.withDescription(
+                                        "/v1/watch requires a WebSocket upgrade; a proxy must pass on the Upgrade and Connection headers"))
                         .toHttpResponse())
                 .build();
         return partialCommands.meterCommands(service, account -> new WholeLengthFields(account)::alignChunk);

@@ -10,12 +10,17 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The JVM flags of a node, including its heap size. */
 public final class JvmOptions {
     /** The environment variable whose whitespace-separated flags are appended. */
     private static final String EXTRA_FLAGS_VARIABLE = "SKYLINE_JAVA_OPTS";
+
+    private static final List<String> JVM_VARIABLES = List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS");
+    private static final Pattern COLLECTOR_FLAG = Pattern.compile("-XX:\\+Use\\w+GC\\b");
+    private static final Pattern HEAP_SIZE_FLAG = Pattern.compile(ClassArchive.HEAP_SIZE_FLAG);
 
     private static final double HEAP_SHARE_OF_MEMORY = 0.65;
 
@@ -88,18 +93,29 @@ public final class JvmOptions {
         long memoryMb =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         NodeSettings settings = config.getSettings();
-        List<String> flags = createFlags(settings, memoryMb, System.getenv().getOrDefault(EXTRA_FLAGS_VARIABLE, ""));
+        List<String> flags = createFlags(
+                settings,
+                memoryMb,
+                System.getenv().getOrDefault(EXTRA_FLAGS_VARIABLE, ""),
+                JVM_VARIABLES.stream()
+                        .map(name -> System.getenv().getOrDefault(name, ""))
+                        .collect(Collectors.joining(" ")));
         List<String> archiveFlags = ClassArchive.createFlags(settings, flags, System.getProperty("java.class.path"));
         return Stream.concat(archiveFlags.stream(), flags.stream()).toList();
     }
 
-    static List<String> createFlags(NodeSettings settings, long memoryMb, String extraOptions) {
+    /** The JVM reads {@code inheritedOptions} itself, before the returned flags, which would override them. */
+    static List<String> createFlags(
+            NodeSettings settings, long memoryMb, String extraOptions, String inheritedOptions) {
         List<String> extraFlags = Pattern.compile("\\s+")
                 .splitAsStream(extraOptions)
                 .filter(flag -> !flag.isEmpty())
                 .toList();
-        boolean hasCollector = extraFlags.stream().anyMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"));
-        boolean hasHeapSize = extraFlags.stream().anyMatch(flag -> flag.startsWith("-Xmx"));
+        boolean hasCollector =
+                COLLECTOR_FLAG.matcher(inheritedOptions + " " + extraOptions).find();
+        boolean hasHeapSize = HEAP_SIZE_FLAG
+                .matcher(settings.hasHeapMb() ? extraOptions : inheritedOptions + " " + extraOptions)
+                .find();
         long heapMb =
                 settings.hasHeapMb() ? settings.getHeapMb() : computeHeapMb(settings.getNodesPerMachine(), memoryMb);
         int coreCount = Runtime.getRuntime().availableProcessors();

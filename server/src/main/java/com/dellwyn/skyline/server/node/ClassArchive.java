@@ -19,6 +19,9 @@ import java.util.regex.Pattern;
  * JDK and the jars, so a stale archive is never selected.
  */
 public record ClassArchive(Path file) {
+    /** The flags that set the maximum size of the heap. */
+    public static final String HEAP_SIZE_FLAG = "-Xmx\\S+|-XX:(MaxHeapSize|MaxRAM|MaxRAMPercentage)=\\S+";
+
     static final String FILE_PROPERTY = "skyline.classArchive";
 
     /** The flags that must be equal when an archive is written and read. */

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.model.EnginePools;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -26,6 +27,9 @@ final class ClassArchiveBuilder {
 
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
+    /** The child takes 450 MB, and the node up to as much outside its heap. In a container, both count toward one limit. */
+    private static final long MIN_BYTES_BESIDE_HEAP = 1L << 30;
+
     private final ClassArchive archive;
     private final List<String> jvmFlags;
     private final String classPath;
@@ -49,6 +53,15 @@ final class ClassArchiveBuilder {
                 // The JVM goes on writing to the unlinked file, which no crash can leave behind.
                 InputStream classes = Files.newInputStream(classList);
                 Files.delete(classList);
+                long memoryBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                        .getTotalMemorySize();
+                if (!hasMemoryForChild(memoryBytes, Runtime.getRuntime().maxMemory())) {
+                    classes.close();
+                    LOG.info(
+                            "No class archive is written, because {} MB of memory leave too little beside the heap",
+                            memoryBytes >> 20);
+                    return;
+                }
                 List<String> jvmFlags = ManagementFactory.getRuntimeMXBean().getInputArguments();
                 new ClassArchiveBuilder(archive, jvmFlags, System.getProperty("java.class.path"))
                         .startThread(classes, resources);
@@ -59,6 +72,10 @@ final class ClassArchiveBuilder {
         } catch (IOException e) {
             LOG.warn("Cannot maintain the class archive {}: {}", file, e.toString());
         }
+    }
+
+    static boolean hasMemoryForChild(long memoryBytes, long maxHeapBytes) {
+        return memoryBytes - maxHeapBytes >= MIN_BYTES_BESIDE_HEAP;
     }
 
     /** Does nothing if another process has written the archive or is writing it. */
@@ -123,7 +140,9 @@ final class ClassArchiveBuilder {
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         // The heap size decides whether references are compressed.
         jvmFlags.stream()
-                .filter(ClassArchive.LAYOUT_FLAG.asMatchPredicate().or(flag -> flag.startsWith("-Xmx")))
+                .filter(ClassArchive.LAYOUT_FLAG
+                        .asMatchPredicate()
+                        .or(flag -> flag.matches(ClassArchive.HEAP_SIZE_FLAG)))
                 .forEach(command::add);
         command.addAll(List.of(
                 "-XX:ActiveProcessorCount=1",

@@ -19,6 +19,7 @@ import com.dellwyn.skyline.server.transport.PeerIdentity;
 import com.dellwyn.skyline.server.transport.PeerNetwork;
 import io.grpc.BindableService;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -116,8 +117,13 @@ final class Node implements AutoCloseable {
         if (config.hasRole(Roles.GATEWAY)) {
             FleetClient fleet = gatewayResources.addResource(
                     new FleetClient(channels, views, agent.getAdmin()::getClusterLoad, metrics.getRegistry(), runtime));
-            gatewayResources.addResource(new GatewayRole(
+            GatewayRole gateway = gatewayResources.addResource(new GatewayRole(
                     runtime, gatewayOptions, fleet, channels, views, agent.getAdmin(), metrics.getRegistry()));
+            // This runs first at a shutdown, so that load balancers notice it during the handover.
+            resources.addResource(() -> gateway.announceShutdown(
+                    settings.hasShutdownDelaySeconds()
+                            ? Duration.ofSeconds(settings.getShutdownDelaySeconds())
+                            : null));
         } else {
             gatewayResources.addResource(
                     ProbeServer.startForMember(gatewayOptions, agent.getAdmin(), metrics.getRegistry()));

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.control.ControlOptions;
+import com.dellwyn.skyline.server.gateway.GatewayOptions;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.JwtSettings;
 import com.dellwyn.skyline.server.proto.Member;
@@ -44,6 +45,7 @@ public final class NodeConfig {
             .setPartitionCount(40)
             .setNodesPerMachine(1)
             .setStandbyZones(true)
+            .setIdleTimeoutSeconds((int) GatewayOptions.DEFAULT_IDLE_TIMEOUT.toSeconds())
             .setStandbyLimitMb(MAX_STANDBY_LIMIT_MB)
             .setPolicy(ControlPolicy.newBuilder()
                     .setZoneTruckLimit(90_000)
@@ -224,6 +226,8 @@ public final class NodeConfig {
         requireRange("initial_node_count", settings.getInitialNodeCount(), 1, MAX_NODE_COUNT);
         requireRange("nodes_per_machine", settings.getNodesPerMachine(), 1, 1000);
         requireRange("standby_limit_mb", settings.getStandbyLimitMb(), 0, MAX_STANDBY_LIMIT_MB);
+        requireRange("idle_timeout_seconds", settings.getIdleTimeoutSeconds(), 1, 86_400);
+        requireRange("shutdown_delay_seconds", settings.getShutdownDelaySeconds(), 0, 600);
         if (settings.hasHeapMb()) {
             requireRange("heap_mb", settings.getHeapMb(), 64, 1_000_000);
         }

@@ -50,6 +50,7 @@ public final class NodeMain {
             NodeLog.stopLogging();
         };
         Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
+        Signals.installHandlers();
         CompilerThrottle.INSTANCE.startIfSupported();
         node.run();
     }

@@ -14,6 +14,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A node's meter registry, with the meters of its process. */
@@ -25,6 +26,10 @@ final class NodeMetrics implements AutoCloseable {
     private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
 
     NodeMetrics() {
+        registry.config().meterFilter(new MeterDescriptions());
+        // An alert on the increase of a counter misses the first event unless the counter exists before it.
+        List.of("skyline.candidate.restarts", "skyline.refetches", "skyline.zone.events", "skyline.zone.takeovers")
+                .forEach(registry::counter);
         FunctionCounter.builder("skyline.process.cpu.seconds", system, bean -> bean.getProcessCpuTime() / 1e9)
                 .register(registry);
         Gauge.builder("skyline.process.rss.bytes", NodeMetrics::readResidentBytes)

@@ -68,7 +68,8 @@ final class NodeSecurity implements AutoCloseable {
                 directory == null ? null : directory::getPublicKeyPair,
                 createVerifier(),
                 GatewayOptions.Limits.DEFAULT,
-                Set.copyOf(settings.getAllowedOriginsList()));
+                Set.copyOf(settings.getAllowedOriginsList()),
+                Duration.ofSeconds(settings.getIdleTimeoutSeconds()));
     }
 
     void registerMeters(MeterRegistry registry) {

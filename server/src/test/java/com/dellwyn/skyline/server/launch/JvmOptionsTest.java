@@ -33,9 +33,23 @@ final class JvmOptionsTest {
         assertThat(createFlags(1, 4000, "-XX:+DisableExplicitGC")).doesNotContain(flag);
     }
 
+    @Test
+    void overridesNoHeapSizeOrCollectorOfTheUser() {
+        NodeSettings settings = NodeSettings.newBuilder().setNodesPerMachine(1).build();
+        for (String flag : List.of("-XX:MaxRAMPercentage=50", "-XX:MaxHeapSize=1g", "-XX:MaxRAM=2g", "-Xmx1g")) {
+            assertThat(createFlags(1, 4000, flag)).doesNotContain("-Xmx2600m");
+            assertThat(JvmOptions.createFlags(settings, 4000, "", flag)).doesNotContain("-Xmx2600m");
+        }
+        assertThat(JvmOptions.createFlags(settings, 4000, "", "-XX:+UseZGC"))
+                .contains("-Xmx2600m")
+                .doesNotContain("-XX:+UseG1GC");
+        assertThat(JvmOptions.createFlags(settings.toBuilder().setHeapMb(700).build(), 4000, "", "-Xmx1g"))
+                .contains("-Xmx700m");
+    }
+
     private static List<String> createFlags(int nodesPerMachine, long memoryMb, String extraOptions) {
         NodeSettings settings =
                 NodeSettings.newBuilder().setNodesPerMachine(nodesPerMachine).build();
-        return JvmOptions.createFlags(settings, memoryMb, extraOptions);
+        return JvmOptions.createFlags(settings, memoryMb, extraOptions, "");
     }
 }

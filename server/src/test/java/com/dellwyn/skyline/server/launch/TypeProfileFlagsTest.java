@@ -23,7 +23,7 @@ final class TypeProfileFlagsTest {
     private static List<String> listDisabledProfiles(int nodesPerMachine) {
         NodeSettings settings =
                 NodeSettings.newBuilder().setNodesPerMachine(nodesPerMachine).build();
-        return JvmOptions.createFlags(settings, 8_192, "").stream()
+        return JvmOptions.createFlags(settings, 8_192, "", "").stream()
                 .filter(flag -> flag.startsWith("-XX:-C1Profile"))
                 .toList();
     }

@@ -1,0 +1,48 @@
+{{- define "skyline.labels" -}}
+app.kubernetes.io/name: skyline
+app.kubernetes.io/instance: {{ .Release.Name }}
+{{- end }}
+
+{{- define "skyline.nodeLabels" -}}
+{{ include "skyline.labels" . }}
+app.kubernetes.io/component: node
+{{- end }}
+
+{{- define "skyline.podSettings" -}}
+automountServiceAccountToken: false
+enableServiceLinks: false
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 10001
+  fsGroup: 10001
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: { type: RuntimeDefault }
+{{- end }}
+
+{{- define "skyline.containerSettings" -}}
+image: {{ required "image is required" .Values.image | quote }}
+securityContext:
+  allowPrivilegeEscalation: false
+  capabilities: { drop: [ALL] }
+{{- end }}
+
+{{- define "skyline.configVolumes" -}}
+- name: config
+  configMap: { name: {{ .Release.Name }} }
+- name: security
+  secret: { secretName: {{ .Values.securitySecret }}, defaultMode: 0440 }
+{{- end }}
+
+{{- define "skyline.configMounts" -}}
+- { name: config, mountPath: /etc/skyline/config, readOnly: true }
+- { name: security, mountPath: /etc/skyline/security, readOnly: true }
+{{- end }}
+
+{{- define "skyline.claimSpec" -}}
+accessModes: [ReadWriteOnce]
+{{- with .className }}
+storageClassName: {{ . }}
+{{- end }}
+resources:
+  requests: { storage: {{ .size }} }
+{{- end }}
