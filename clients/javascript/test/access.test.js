@@ -12,7 +12,7 @@ const GATEWAY_URL = NODES[0].url;
 
 /** @type {[scope: string, grpcMethod: string | null, httpRoute: string | null][]} No call has a valid request that changes anything. */
 const CALLS = [
-  ["write", "ApplyUpdates", "POST /v1/updates"],
+  ["write carrier", "ApplyUpdates", "POST /v1/updates"],
   ["query", "GetTruck", "GET /v1/trucks/absent"],
   ["query", null, "POST /v1/truck"],
   ["query", "QuerySkyline", "POST /v1/skyline"],
@@ -21,6 +21,7 @@ const CALLS = [
   ["query", "WatchPacked", null],
   ["hold", "HoldTruck", "POST /v1/holds"],
   ["hold", "ReleaseHold", "POST /v1/holds/release"],
+  ["feed", "ReadChanges", "POST /v1/changes"],
   ["feed", "GetChanges", "GET /v1/partitions/0/changes"],
   ["feed", "ExportFleet", "GET /v1/export"],
   ["monitor", "GetStatus", "GET /v1/status"],
@@ -90,10 +91,35 @@ test("a token of each scope is admitted to exactly its calls", async () => {
   }
   for (const [token, scopes] of tokens) {
     for (const { name, scope, outcome } of await callEveryRoute(token)) {
-      const isAllowed = scopes.includes(scope) || scopes.includes("admin");
+      const isAllowed = [...scope.split(" "), "admin"].some((allowed) => scopes.includes(allowed));
       assert.equal(outcome, isAllowed ? "admitted" : "denied", `${name} with ${scopes}`);
     }
   }
+});
+
+test("a carrier reprices its own truck, and changes nothing else", async (context) => {
+  const client = createClient();
+  const carrier = createClient({ token: await requestToken("ES256-600", "carrier") });
+  context.after(() => [client, carrier].forEach((resource) => resource.close()));
+  await client.applyUpdates([
+    createTruck("carriers", "own", { carrier_id: "acme" }),
+    createTruck("carriers", "rival", { carrier_id: "zenith" }),
+    createTruck("carriers", "none"),
+  ]);
+
+  const results = await carrier.applyUpdates([
+    ...["own", "rival", "none", "new"].map((name) => ({ truck_id: `carriers/${name}`, price_per_mile: 9 })),
+    { truck_id: "carriers/rival", carrier_id: "acme" },
+    { truck_id: "carriers/rival", remove: true },
+    { truck_id: "carriers/own", rating: 5 },
+  ]);
+
+  assert.deepEqual(
+    results.map(({ error }) => error?.code ?? "OK"),
+    ["OK", ...Array(6).fill("PERMISSION_DENIED")],
+  );
+  assert.equal((await client.getTruck("carriers/own"))?.truck.price_per_mile, 9);
+  assert.equal((await client.getTruck("carriers/rival"))?.truck.price_per_mile, 2);
 });
 
 test("a token for another audience is refused everywhere", async () => {

@@ -48,7 +48,7 @@ const provider = new Provider(issuer, {
     },
   },
   /** @type {(context: {oidc: {body: {padding?: string}}}) => object} */
-  extraTokenClaims: (context) => ({ groups: "g".repeat(Number(context.oidc.body.padding ?? 0)) }),
+  extraTokenClaims: (context) => ({ carrier_id: "acme", groups: "g".repeat(Number(context.oidc.body.padding ?? 0)) }),
 });
 server.on("request", provider.callback());
 writeFileSync(process.argv[2], issuer);

@@ -10,6 +10,7 @@ import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.RequestHeaders;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -103,7 +104,8 @@ class ProxyTest {
         waitUntilAsserted(() -> assertThat(fixture.fleet.appliedUpdates).hasSize(1));
 
         CompletableFuture<Void> closed = CompletableFuture.runAsync(fixture.gateway::close);
-        waitUntilAsserted(() -> assertThatThrownBy(() -> new Socket(GatewayFixture.HOST, port).close())
+        waitUntilAsserted(() -> assertThatThrownBy(
+                        () -> new Socket(InetAddress.ofLiteral(GatewayFixture.HOST), port).close())
                 .isInstanceOf(ConnectException.class));
         fixture.fleet.updateCompletion.complete(true);
 
