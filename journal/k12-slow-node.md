@@ -55,3 +55,9 @@ The last two were found by reading the code. The 25 s were not reproduced, so it
 
 **Tests.** `SlowNodeFreshnessTest.answersAreFreshSoonAfterTheControlLeaderHasBecomeSlow`, two cases of `SlowNodePlanningTest`, `StartPolicyTest` and `SlowZoneTest.successorDoesNotWaitForTheLateLogOfAnOwnerThatKeepsAClient`.
 The last passes without the limit of 5 s too, so only `StartPolicyTest` shows that limit. With an owner that is down, the follower left the log after 5.5 s for a reason that was not traced.
+
+## A tick that never runs reports nothing
+
+The changed start of the simulation moved seed 1 of `answersAreFreshSoonAfterTheControlLeaderHasBecomeSlow` onto a failure that 0.6.0 has in 1 of 30 seeds, and that main then had in 3 of 30.
+The guess was that a slow control leader plans too few rounds. The rounds showed otherwise: the node did not call itself starved for 18 s, because only the end of a tick set that flag, and the tick was still in its queue.
+A partition's queued tick now counts once it is 500 ms late, and 0 of 30 seeds fail. A zone's tick still counts only at its end, so a node with only the coordinator role is found later.

@@ -65,6 +65,8 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private long reportedFilteredCount;
     private long starvationEndNs;
     private volatile boolean isStarved;
+    private volatile long nextTickDueNs;
+    private volatile boolean isTickQueued;
     private volatile boolean isStopped;
     private volatile boolean hasSealed;
 
@@ -95,9 +97,9 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         return term;
     }
 
-    /** See {@code PartitionLoad.starved}. Thread-safe. */
+    /** See {@code PartitionLoad.starved}. A late tick counts while it waits, which can take many seconds. Thread-safe. */
     boolean isStarved() {
-        return isStarved;
+        return isStarved || (isTickQueued && runtime.getMonotonicNs() - nextTickDueNs > MAX_TIMELY_TICK_NS);
     }
 
     /** Returns whether the first tick, which builds all certificates, has ended. */
@@ -112,7 +114,10 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
 
     private void scheduleTick(long delayNs, Consumer<Throwable> failureHandler) {
         long dueNs = runtime.getMonotonicNs() + delayNs;
+        nextTickDueNs = dueNs;
+        isTickQueued = true;
         TaskGuard.scheduleTask(pool, delayNs, () -> {
+            isTickQueued = false;
             try {
                 if (!isStopped) {
                     runTick(dueNs);
