@@ -16,6 +16,7 @@ import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -29,6 +30,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Every case of vectors/ through a running cluster. Standing queries start before the updates, one-shot ones after. */
 @ExtendWith(SharedResources.class)
 final class VectorsIT {
+    private static final long VECTOR_START_TIME_MS = 1_700_000_000_000L;
+
     private final TestCluster cluster;
     private final String idPrefix;
     private final List<Long> minCut;
@@ -115,7 +118,13 @@ final class VectorsIT {
 
     private JsonNode readVector(Path file) throws IOException {
         JsonNode vector = JsonApi.parseJson(Files.readString(file));
+        // Positions at the vectors' own times would have expired on arrival.
+        long timeOffsetMs = Instant.now().minusSeconds(60).toEpochMilli() - VECTOR_START_TIME_MS;
         for (JsonNode update : vector.get("updates")) {
+            if (update.has("observed_at_ms")) {
+                ((ObjectNode) update)
+                        .put("observed_at_ms", update.get("observed_at_ms").asLong() + timeOffsetMs);
+            }
             ((ObjectNode) update)
                     .put("truck_id", idPrefix + update.get("truck_id").asText());
         }
