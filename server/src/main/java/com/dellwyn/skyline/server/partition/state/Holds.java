@@ -236,7 +236,8 @@ public final class Holds {
             }
         }
         if (Rows.isTruck(row) && Rows.isHeld(row) != Rows.isHeld(next)) {
-            Rows.setVersion(next, Math.max(Rows.getVersion(row) + 1, state.getMinVersion()));
+            Rows.setVersion(next, Rows.getVersion(row) + 1);
+            state.raiseVersion(next);
             effects.addUpdate(slot, row, next);
         }
         trucks.replaceRow(slot, next);

@@ -1,18 +1,11 @@
 package com.dellwyn.skyline.server.partition.state;
 
 import com.dellwyn.skyline.server.partition.backup.RestoreGate;
-import com.dellwyn.skyline.server.partition.state.FormatRules.RowChange;
-import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.ExpirePositions;
 import com.dellwyn.skyline.server.proto.partition.ExpireTombstones;
 import com.dellwyn.skyline.server.proto.partition.FencePeer;
-import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.FinishRepair;
-import com.dellwyn.skyline.server.proto.partition.Grant;
-import com.dellwyn.skyline.server.proto.partition.HoldRefusal;
-import com.dellwyn.skyline.server.proto.partition.Operation;
-import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.proto.partition.PeerPosition;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckRequest;
@@ -25,13 +18,11 @@ import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one partition. Deterministic and single-threaded, with no clock or I/O. */
 public final class PartitionState {
@@ -46,6 +37,7 @@ public final class PartitionState {
     private final Restarts restarts = new Restarts();
     private final RestoreGate restoreGate = new RestoreGate();
     private final Map<Integer, Long> dependencies = new TreeMap<>();
+    private final BatchExecutor batchExecutor;
     private FormatRules rules;
     private long sequence;
     private long ageMs;
@@ -61,6 +53,7 @@ public final class PartitionState {
     public PartitionState(int partition, Function<PartitionState, FormatRules> rulesFactory) {
         this.partition = partition;
         this.directory = new Directory(partition, trucks, pointers);
+        this.batchExecutor = new BatchExecutor(this, sessions);
         this.rules = rulesFactory.apply(this);
     }
 
@@ -75,13 +68,7 @@ public final class PartitionState {
         Effects effects = new Effects(sequence, ageMs);
         holds.startEntry(command, ageMs - command.getElapsedMs(), effects);
         switch (command.getStepCase()) {
-            case UPDATES -> {
-                trucks.prefetchRows(computeHashes(command.getUpdates().getBatchesList()));
-                for (UpdateBatch batch : command.getUpdates().getBatchesList()) {
-                    effects.batchResults.add(
-                            sessions.executeOnce(batch, ageMs, () -> executeBatch(batch, command, effects)));
-                }
-            }
+            case UPDATES -> batchExecutor.executeBatches(command, effects);
             case FREEZE -> handoffs.applyFreeze(command.getFreeze(), effects);
             case ADOPT ->
                 holds.adoptTrucks(command.getAdopt(), handoffs.applyAdopt(command.getAdopt(), rules, effects));
@@ -147,18 +134,7 @@ public final class PartitionState {
      * The state need not be current: a redirect is only a hint, and a grant is safe however late it arrives.
      */
     public Screening screenBatch(UpdateBatch batch) {
-        trucks.prefetchRows(computeHashes(List.of(batch)));
-        Screening.Builder screening = Screening.newBuilder();
-        BatchResult.Builder result = BatchResult.newBuilder();
-        for (int index = 0; index < batch.getOperationsCount(); index++) {
-            Operation operation = batch.getOperations(index);
-            if (operation.getUpdatesCount() > 0
-                    ? refuseUpdates(operation, trucks.findSlot(operation.getTruckId()), result)
-                    : answerLookup(operation, result)) {
-                screening.addOperationIndices(index);
-            }
-        }
-        return screening.setResult(result).build();
+        return batchExecutor.screenBatch(batch);
     }
 
     public List<Ownership> findOwnedTrucks(List<ByteString> ids) {
@@ -258,6 +234,10 @@ public final class PartitionState {
         return Map.copyOf(dependencies);
     }
 
+    FormatRules getRules() {
+        return rules;
+    }
+
     SnapshotHeader createHeader() {
         SnapshotHeader.Builder header = SnapshotHeader.newBuilder()
                 .setSequence(sequence)
@@ -346,179 +326,8 @@ public final class PartitionState {
         }
     }
 
-    private BatchResult executeBatch(UpdateBatch batch, Command command, Effects effects) {
-        BatchResult.Builder result = BatchResult.newBuilder()
-                .setNumber(batch.getNumber())
-                .setSequence(sequence)
-                .setRestoring(restoreGate.isLocked());
-        for (Operation operation : batch.getOperationsList()) {
-            if (operation.getUpdatesCount() > 0) {
-                executeUpdates(operation, batch.getForbidsGrowth(), command, result, effects);
-            } else if (operation.getTruckId().isEmpty()) {
-                result.addOutcomes(Outcome.WITHDRAWN);
-            } else if (!answerLookup(operation, result)) {
-                if (operation.hasFirstOwner() && batch.getForbidsGrowth()) {
-                    result.addOutcomes(Outcome.NO_MEMORY);
-                    continue;
-                }
-                addRedirect(
-                        result,
-                        operation.hasFirstOwner()
-                                ? directory.registerOwner(
-                                        operation.getTruckId(), operation.getFirstOwner(), rules, effects)
-                                : null,
-                        Outcome.NOT_REGISTERED);
-            }
-        }
-        rules.finishResult(result);
-        return result.build();
-    }
-
-    /** Adds an outcome and returns true if the directory has an entry for the truck. */
-    private boolean answerLookup(Operation operation, BatchResult.Builder result) {
-        Redirect redirect = directory.findOwner(operation.getTruckId(), sequence, rules);
-        if (redirect != null) {
-            result.addOutcomes(Outcome.REDIRECTED).addRedirects(redirect);
-        }
-        return redirect != null;
-    }
-
-    /** Adds an outcome and returns true if this partition cannot now update the truck in {@code slot}. */
-    private boolean refuseUpdates(Operation operation, int slot, BatchResult.Builder result) {
-        if (!restoreGate.admitsUpdate(operation.getUpdates(0).getRestored().getRestoreId())) {
-            result.addOutcomes(Outcome.RESTORING);
-            return true;
-        }
-        if (slot == RowTable.NO_SLOT && !directory.provesAbsence(operation.getTruckId(), operation.getGrant())) {
-            addRedirect(result, directory.findForwarding(operation.getTruckId()), Outcome.NOT_OWNER);
-            return true;
-        }
-        if (slot != RowTable.NO_SLOT && handoffs.isLocked(slot)) {
-            result.addOutcomes(Outcome.IN_HANDOFF);
-            return true;
-        }
-        return false;
-    }
-
-    private void executeUpdates(
-            Operation operation, boolean forbidsGrowth, Command command, BatchResult.Builder result, Effects effects) {
-        ByteString id = operation.getTruckId();
-        Grant grant = operation.getGrant();
-        int slot = trucks.findSlot(id);
-        if (refuseUpdates(operation, slot, result)) {
-            return;
-        }
-        if (operation.getUpdates(0).hasHold()) {
-            HoldRefusal refusal = holds.executeCommand(operation, slot, forbidsGrowth, effects);
-            if (refusal != null) {
-                result.putHoldRefusals(result.getOutcomesCount(), refusal);
-            }
-            result.addOutcomes(refusal == null ? Outcome.APPLIED : Outcome.HOLD_REFUSED);
-            return;
-        }
-        byte[] row = slot == RowTable.NO_SLOT ? rules.createFirstRow(id, grant) : trucks.getRow(slot);
-        if (slot == RowTable.NO_SLOT) {
-            writers.raiseWatermark(grant.getWriterWatermarkMs());
-        }
-        boolean hasAppeared = false;
-        Outcome admission = Outcome.APPLIED;
-        for (FieldUpdate update : operation.getUpdatesList()) {
-            // A retry can apply an update with one of these outcomes. Later updates must not overtake it.
-            if (admission != Outcome.NO_MEMORY
-                    && admission != Outcome.SEND_TIME_REFUSED
-                    && admission != Outcome.CLOCK_UNCONFIRMED) {
-                admission = UpdateRules.isOfOtherCarrier(row, update)
-                        ? Outcome.OTHER_CARRIER
-                        : ClockRules.admitUpdate(update, command);
-            }
-            if (admission == Outcome.APPLIED) {
-                admission =
-                        forbidsGrowth && needsMemory(slot, row, update) ? Outcome.NO_MEMORY : admitUpdate(id, update);
-            }
-            if (admission == Outcome.SEND_TIME_REFUSED) {
-                result.setAcceptedSendTimeMs(writers.getAcceptedSendTimeMs(command.getTimeMs()));
-            }
-            if (admission != Outcome.APPLIED && admission != Outcome.SUPERSEDED) {
-                result.addOutcomes(admission);
-                continue;
-            }
-            RowChange change =
-                    rules.decideUpdate(row, slot == RowTable.NO_SLOT, update, admission == Outcome.SUPERSEDED);
-            if (change.refusal() != null) {
-                result.addOutcomes(change.refusal());
-                continue;
-            }
-            byte[] next = change.row();
-            boolean isApplied = Rows.getVersion(next) != Rows.getVersion(row);
-            if (isApplied && !update.hasRestored()) {
-                raiseVersion(next);
-            }
-            if (next != row && slot == RowTable.NO_SLOT) {
-                pointers.removeRow(id);
-                slot = trucks.putRow(id, next, grant.getEpoch());
-                // An earlier truck with this id may have expired. A cut with the new truck must include that removal.
-                effects.addDependency(grant.getDirectory(), grant.getExpirySequence());
-            } else if (next != row) {
-                trucks.replaceRow(slot, next);
-            }
-            if (isApplied) {
-                effects.addUpdate(slot, row, next);
-            } else if (Rows.getTimeMs(next, Field.FIXES) != Rows.getTimeMs(row, Field.FIXES)) {
-                // FutureTimes has lowered a time that answers show.
-                effects.addSlotChange(slot, row, next);
-            }
-            hasAppeared |= !Rows.isTruck(row) && Rows.isTruck(next);
-            boolean expires = hasAppeared && rules.isPositionDue(next, command.getPositionTtlMs());
-            addOutcome(row, next, update, expires, result);
-            row = next;
-        }
-        if (hasAppeared) {
-            // Scans skip an absent truck, so its position can be far past the TTL.
-            expireIfDue(slot, command.getPositionTtlMs(), effects);
-        }
-    }
-
-    /** {@code next} is the row after {@code update}. {@code expires} says that this entry is about to mark its position. */
-    private static void addOutcome(
-            byte[] row, byte[] next, FieldUpdate update, boolean expires, BatchResult.Builder result) {
-        boolean isApplied = Rows.getVersion(next) != Rows.getVersion(row);
-        if (!Rows.isTruck(next)) {
-            result.putAbsences(result.getOutcomesCount(), UpdateRules.describeAbsence(next, update));
-        }
-        if (isApplied && UpdateRules.hasSupersededField(row, next, update)) {
-            result.addPartlySupersededIndices(result.getOutcomesCount());
-        }
-        if (expires || Rows.hasFlag(next, Rows.EXPIRED_FLAG)) {
-            result.addExpiredIndices(result.getOutcomesCount());
-        }
-        result.addOutcomes(isApplied ? Outcome.APPLIED : Outcome.SUPERSEDED);
-    }
-
-    private void raiseVersion(byte[] changedRow) {
+    void raiseVersion(byte[] changedRow) {
         Rows.setVersion(changedRow, Math.max(Rows.getVersion(changedRow), minVersion));
-    }
-
-    private Outcome admitUpdate(ByteString id, FieldUpdate update) {
-        if (!update.hasId()) {
-            return Outcome.APPLIED;
-        }
-        boolean acceptsSendTime = rules.admitSendTime(update.getId());
-        if (update.hasTimeMs()) {
-            writers.cancelUpdates(id, update.getId(), acceptsSendTime, ageMs);
-            return Outcome.APPLIED;
-        }
-        return writers.admitUpdate(id, update.getId(), acceptsSendTime, ageMs);
-    }
-
-    private boolean needsMemory(int slot, byte[] row, FieldUpdate update) {
-        return slot == RowTable.NO_SLOT
-                || enlargesRow(row, update)
-                || (update.hasId() && writers.exceedsReserve(update.getId()));
-    }
-
-    private boolean enlargesRow(byte[] row, FieldUpdate update) {
-        byte[] next = rules.applyUpdate(row, update);
-        return next != null && next.length > row.length;
     }
 
     /** The leader's scan is only a proposal: a position update may have been committed since. */
@@ -531,7 +340,7 @@ public final class PartitionState {
         }
     }
 
-    private void expireIfDue(int slot, long ttlMs, Effects effects) {
+    void expireIfDue(int slot, long ttlMs, Effects effects) {
         byte[] row = trucks.getRow(slot);
         if (rules.isPositionDue(row, ttlMs)) {
             byte[] marked = PositionExpiry.markExpired(row);
@@ -550,24 +359,6 @@ public final class PartitionState {
                     && !holds.retainsRow(slot)) {
                 directory.expireTombstone(slot, rules, effects);
             }
-        }
-    }
-
-    private static int[] computeHashes(List<UpdateBatch> batches) {
-        IntArrayList hashes = new IntArrayList();
-        for (UpdateBatch batch : batches) {
-            for (Operation operation : batch.getOperationsList()) {
-                hashes.add((int) TruckIds.computeHash(operation.getTruckId()));
-            }
-        }
-        return hashes.toIntArray();
-    }
-
-    private static void addRedirect(BatchResult.Builder result, @Nullable Redirect redirect, Outcome fallback) {
-        if (redirect == null) {
-            result.addOutcomes(fallback);
-        } else {
-            result.addOutcomes(Outcome.REDIRECTED).addRedirects(redirect);
         }
     }
 }
