@@ -29,7 +29,6 @@ final class TestCluster implements AutoCloseable {
     final Distribution distribution;
     final Path dataDirectory;
     final SkylineClient client;
-    private final int nodeCount;
     private int prefixCount;
 
     TestCluster(Distribution distribution) throws IOException {
@@ -37,14 +36,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(Distribution distribution, int nodeCount) throws IOException {
-        this.nodeCount = nodeCount;
         this.distribution = distribution;
         dataDirectory = Files.createTempDirectory(distribution.directory, "cluster");
-        startNodes();
-        client = new SkylineClient(new ClientOptions(getUrls()).setTimeout(Program.TIMEOUT));
-    }
-
-    void startNodes() {
         distribution
                 .startSkyline(
                         "cluster",
@@ -55,6 +48,13 @@ final class TestCluster implements AutoCloseable {
                         nodeCount,
                         "--partitions",
                         PARTITION_COUNT)
+                .awaitSuccess();
+        client = new SkylineClient(new ClientOptions(getUrls()).setTimeout(Program.TIMEOUT));
+    }
+
+    void startNodes() {
+        distribution
+                .startSkyline("cluster", "start", "--data-dir", dataDirectory)
                 .awaitSuccess();
     }
 
