@@ -99,7 +99,9 @@ public final class BenchCommand implements Callable<Integer> {
         }
         RunResult result;
         try (OwnedCluster cluster = target.createCluster()) {
-            Endpoints endpoints = target.createEndpoints(cluster == null ? target.urls : cluster.startNodes());
+            Endpoints endpoints = cluster != null && workload.kind() == WorkloadKind.DISPATCH
+                    ? cluster.startSecureNodes()
+                    : target.createEndpoints(cluster == null ? target.urls : cluster.startNodes());
             result = settings.role() == DriverRole.VERIFY
                     ? runVerifier(settings, endpoints)
                     : runLoad(settings, endpoints, overloads.createOverload(workload, endpoints, cluster));

@@ -84,8 +84,12 @@ final class LoadOptions {
             description = "Run N queries at the port of hotspot or overlap, and no others.")
     int portPickupCount;
 
-    @Option(names = "--protocol", paramLabel = "NAME", description = "grpc, http or websocket. Default: grpc.")
-    String protocolName = Protocol.GRPC.toString();
+    @Option(
+            names = "--protocol",
+            paramLabel = "NAME",
+            description = "grpc, http, websocket or mixed. Default: mixed for dispatch, and otherwise grpc.")
+    @Nullable
+    String protocolName;
 
     @Option(names = "--one-shot-rate", paramLabel = "N", description = "One-shot queries per second. Default: 2.")
     double oneShotsPerSecond = 2;
@@ -151,11 +155,12 @@ final class LoadOptions {
         }
         return new RunSettings(
                 workload,
-                parseName("--protocol", protocolName, Protocol.values()),
+                selectProtocol(workload),
                 toDuration(requireInRange("--warmup", warmupSeconds, 0, MAX_SECONDS)),
                 toDuration(requireInRange("--duration", durationSeconds, 1, MAX_SECONDS)),
                 startEpochSeconds == null ? null : toStartTime("--start-at", startEpochSeconds),
-                verifiesFromFeed,
+                // Holds and their expiry reach the oracle only through the feed.
+                verifiesFromFeed || workload.getHoldsPerSecond() > 0,
                 requireInRange("--one-shot-rate", oneShotsPerSecond, 0, 10_000),
                 parseName("--role", roleName, DriverRole.values()),
                 new RateSteps(rateFactors, toDuration(warmupSeconds)));
@@ -178,6 +183,13 @@ final class LoadOptions {
                     "--start-file %s holds '%.40s', but must hold Unix seconds".formatted(startFile, content));
         }
         return toStartTime("the time in --start-file", epochSeconds);
+    }
+
+    private Protocol selectProtocol(Workload workload) {
+        if (protocolName != null) {
+            return parseName("--protocol", protocolName, Protocol.values());
+        }
+        return workload.kind() == WorkloadKind.DISPATCH ? Protocol.MIXED : Protocol.GRPC;
     }
 
     private static Instant toStartTime(String option, long epochSeconds) {

@@ -1,9 +1,11 @@
 package com.dellwyn.skyline.bench;
 
+import com.dellwyn.skyline.bench.transport.Endpoints;
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.launch.LocalCluster;
 import com.dellwyn.skyline.server.launch.NodeProcess;
 import com.dellwyn.skyline.server.node.NodeConfig;
+import com.dellwyn.skyline.server.security.Credentials;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -72,6 +74,21 @@ public final class OwnedCluster implements AutoCloseable {
         }
         cluster.startStoppedNodes();
         return cluster.getNodes().stream().map(NodeProcess::url).toList();
+    }
+
+    /** Starts the nodes with TLS and tokens, and returns their gateways with a token that allows writes. */
+    public Endpoints startSecureNodes() throws IOException {
+        Path securityDirectory = directory.toAbsolutePath().resolve("security");
+        if (!Files.exists(securityDirectory)) {
+            Credentials.create(securityDirectory, List.of());
+        }
+        for (NodeProcess node : cluster.getNodes()) {
+            cluster.updateSettings(node.id(), settings -> settings.setSecurityDir(securityDirectory.toString()));
+        }
+        return new Endpoints(
+                startNodes(),
+                securityDirectory.resolve("ca.pem"),
+                Files.readString(securityDirectory.resolve("write.token")).strip());
     }
 
     public LocalCluster getCluster() {

@@ -117,6 +117,17 @@ class BenchCommandTest {
     }
 
     @Test
+    void dispatchVerifiesWindowsOverTlsWhileTrucksAreHeld() throws IOException {
+        CommandOutput output = CommandOutput.runCommand(
+                new BenchCommand(),
+                "--json --workload dispatch --scale 0.01 --seed 5 --warmup 1 --duration 4 --nodes 1 --partitions 4");
+        assertVerified(output);
+        assertThat(output.getNumber("mean_answer_size")).isEqualTo(20);
+        assertThat(output.getNumber("holds_won")).isPositive();
+        assertThat(output.getNumber("holds_failed")).isZero();
+    }
+
+    @Test
     void startFileSetsTheStartTime(@TempDir Path directory) throws IOException {
         Path startFile = directory.resolve("start");
         Files.writeString(startFile, (Instant.now().getEpochSecond() - 1_000) + "\n");

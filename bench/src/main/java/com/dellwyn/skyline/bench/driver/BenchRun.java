@@ -98,10 +98,12 @@ public final class BenchRun implements AutoCloseable {
         Verifier verifier = history == null ? null : new Verifier(history, queries.getHeldAnswers(), log);
         Timeline timeline = createTimeline(startTime);
         var newQueries = new NewQueryLoad(workload, timeline, events);
+        var holds = new HoldLoad(client, timeline, events);
         var sampler = new ProgressSampler(timeline, workload.shardIndex() == 0 ? monitor : null, queries, log);
         try (Scheduler scheduler = new Scheduler(timeline)) {
             queries.startMoves(scheduler, timeline);
             updates.startStream(scheduler, timeline);
+            holds.startHolds(scheduler, workload, queries.getHeldAnswers());
             newQueries.startSubscriptions(scheduler, queries.getConnections());
             newQueries.startOneShots(
                     scheduler,
@@ -138,6 +140,7 @@ public final class BenchRun implements AutoCloseable {
         newQueries.stopMeasuring();
         updates.recordUnsentUpdates(timeline);
         updates.awaitResults();
+        holds.awaitResults();
         if (verifier != null) {
             verifier.getCounts().forEach((figure, count) -> figures.put(figure, count.doubleValue()));
         }

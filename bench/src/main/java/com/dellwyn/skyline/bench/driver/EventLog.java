@@ -20,9 +20,14 @@ final class EventLog {
     }
 
     void recordEvent(Figure figure, Supplier<String> message) {
-        if (!isClosed && counts.computeIfAbsent(figure, _ -> new AtomicLong()).incrementAndGet() <= MAX_LOGGED_EVENTS) {
+        if (!isClosed && countEvent(figure) <= MAX_LOGGED_EVENTS) {
             log.accept(message.get());
         }
+    }
+
+    /** Counts an event that is no failure, and returns the new count. */
+    long countEvent(Figure figure) {
+        return counts.computeIfAbsent(figure, _ -> new AtomicLong()).incrementAndGet();
     }
 
     /** Ignores later events, such as the errors that closing the connections causes. */

@@ -22,6 +22,10 @@ final class QueryLoad {
     private static final int HELD_PLAIN_COUNT = 180;
 
     private static final int HELD_DETAILS_COUNT = 20;
+
+    /** The expected number of windows, over all shards, whose first trucks are booked. Their answers are held too. */
+    private static final int BOOKING_WINDOW_COUNT = 2_000;
+
     private static final int MAX_PENDING_SUBSCRIPTIONS = 250;
     private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofMinutes(2);
 
@@ -40,11 +44,15 @@ final class QueryLoad {
         long detailsCount =
                 subscriptions.stream().filter(Subscribe::getIncludeDetails).count();
         SplittableRandom random = workload.createRandom(3);
+        boolean booksTrucks = workload.getHoldsPerSecond() > 0;
+        int heldDetailsCount = booksTrucks
+                ? Math.max(HELD_PLAIN_COUNT, BOOKING_WINDOW_COUNT / workload.shardCount())
+                : HELD_DETAILS_COUNT;
         for (Subscribe query : subscriptions) {
             boolean isHeld = query.getIncludeDetails()
-                    ? random.nextLong(detailsCount) < HELD_DETAILS_COUNT
+                    ? random.nextLong(detailsCount) < heldDetailsCount
                     : random.nextLong(subscriptions.size() - detailsCount) < HELD_PLAIN_COUNT;
-            HeldAnswer heldAnswer = holdsAnswers && isHeld ? new HeldAnswer(query) : null;
+            HeldAnswer heldAnswer = (holdsAnswers || booksTrucks) && isHeld ? new HeldAnswer(query) : null;
             if (heldAnswer != null) {
                 heldAnswers.add(heldAnswer);
             }

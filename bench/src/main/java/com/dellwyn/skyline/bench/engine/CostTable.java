@@ -67,7 +67,7 @@ final class CostTable {
 
     private static Map<String, Workload> createWorkloads(Workload template) {
         Map<String, Workload> workloads = new LinkedHashMap<>();
-        for (WorkloadKind kind : EnumSet.complementOf(EnumSet.of(WorkloadKind.RANDOM))) {
+        for (WorkloadKind kind : EnumSet.complementOf(EnumSet.of(WorkloadKind.RANDOM, WorkloadKind.DISPATCH))) {
             workloads.put(kind.toString(), createWorkload(template, kind, Set.of(), 0));
         }
         for (Variant variant : ROW_VARIANTS) {

@@ -8,6 +8,7 @@ public enum Latency {
     MOVE,
     SUBSCRIBE,
     ONE_SHOT,
+    HOLD,
     /** From the subscription of a standing query, before the load, until its first answer. */
     INITIAL_SUBSCRIBE,
     /** From the scheduled time of an operation until the driver passes it to the transport. */

@@ -55,7 +55,7 @@ public final class Report {
             putCounts(Figure.OVERLOAD_OFFERED, Figure.OVERLOAD_SERVED, Figure.OVERLOAD_REFUSED);
         }
         putCounts(Figure.UPDATES_FAILED, Figure.QUERIES_FAILED, Figure.DISCONNECTS, Figure.STALE_ANSWERS);
-        putCounts(Figure.QUERIES_RESET);
+        putCounts(Figure.QUERIES_RESET, Figure.HOLDS_WON, Figure.HOLDS_LOST, Figure.HOLDS_FAILED);
         putRatio("mean_answer_size", Figure.VERIFIED_MEMBERS, result.getFigure(Figure.ANSWERS_VERIFIED));
         putCounts(Figure.CUT_REGRESSIONS, Figure.ANSWERS_SKIPPED, Figure.ANSWERS_VERIFIED, Figure.ANSWERS_WRONG);
         collectFailures();
@@ -97,6 +97,7 @@ public final class Report {
     private boolean isLoadHeld() {
         return result.getFigure(Figure.UPDATES_FAILED) == 0
                 && result.getFigure(Figure.QUERIES_FAILED) == 0
+                && result.getFigure(Figure.HOLDS_FAILED) == 0
                 && result.getFigure(Figure.UPDATES_ACKNOWLEDGED)
                         >= MIN_ACKNOWLEDGED_SHARE * result.getFigure(Figure.UPDATES_SCHEDULED)
                 && result.decodeHistogram(Latency.ACK).getValueAtPercentile(99) <= MAX_ACK_P99_MICROS

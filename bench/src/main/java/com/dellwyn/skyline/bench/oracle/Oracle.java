@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.bench.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
@@ -19,6 +21,13 @@ public final class Oracle {
     /** Adds or replaces a truck. */
     public void putTruck(Truck truck) {
         trucks.computeIfAbsent(truck.getTruckId(), OracleTruck::new).setState(truck);
+    }
+
+    /** Adds a row of an export. Unlike an update, it says whether the truck is held. */
+    public void addExportedRow(Update row) {
+        if (applyUpdate(row) && row.getHeld()) {
+            requireNonNull(trucks.get(row.getTruckId())).markHeld();
+        }
     }
 
     public void removeTruck(String truckId) {

@@ -19,6 +19,7 @@ final class OracleTruck {
     int fixCount;
     private boolean isAvailable = true;
     private boolean isExpired;
+    private boolean isHeld;
 
     /** Whether only an update with all four fields makes the truck exist. */
     private boolean isRemoved;
@@ -54,6 +55,7 @@ final class OracleTruck {
         setFixes(truck.getFixesList());
         isAvailable = !truck.hasAvailable() || truck.getAvailable();
         isExpired = truck.getExpired();
+        isHeld = truck.getHeld();
         isRemoved = false;
     }
 
@@ -73,13 +75,17 @@ final class OracleTruck {
         isAvailable = update.hasAvailable() ? update.getAvailable() : isAvailable;
     }
 
+    void markHeld() {
+        isHeld = true;
+    }
+
     boolean exists() {
         return !isRemoved && price != MISSING && rating != MISSING && hours != MISSING && fixCount > 0;
     }
 
     /** Returns whether the truck counts in answers, as a member or as a rival. */
     boolean isActive() {
-        return exists() && isAvailable && !isExpired;
+        return exists() && isAvailable && !isExpired && !isHeld;
     }
 
     long getSquaredDistance(int fixIndex, int[] pickup) {

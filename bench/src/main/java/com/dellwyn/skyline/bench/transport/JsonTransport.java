@@ -35,7 +35,7 @@ final class JsonTransport implements Transport {
     private record QueuedUpdate(Update update, CompletableFuture<UpdateResult> result) {}
 
     private final Endpoints endpoints;
-    private final boolean usesWebSocket;
+    private final Protocol protocol;
     private final HttpClient http;
     private final GrpcTransport grpc;
     private final List<BlockingQueue<QueuedUpdate>> queues = new ArrayList<>();
@@ -43,9 +43,9 @@ final class JsonTransport implements Transport {
     private final AtomicInteger requestCount = new AtomicInteger();
     private volatile boolean isClosed;
 
-    JsonTransport(Endpoints endpoints, boolean usesWebSocket) {
+    JsonTransport(Endpoints endpoints, Protocol protocol) {
         this.endpoints = endpoints;
-        this.usesWebSocket = usesWebSocket;
+        this.protocol = protocol;
         http = endpoints.createHttpClient();
         grpc = new GrpcTransport(endpoints);
         for (int i = 0; i < QUEUE_COUNT; i++) {
@@ -57,6 +57,9 @@ final class JsonTransport implements Transport {
 
     @Override
     public CompletableFuture<UpdateResult> submitUpdate(Update update) {
+        if (protocol == Protocol.MIXED) {
+            return grpc.submitUpdate(update);
+        }
         var queued = new QueuedUpdate(update, new CompletableFuture<>());
         Uninterruptibles.putUninterruptibly(
                 queues.get(Math.floorMod(update.getTruckId().hashCode(), QUEUE_COUNT)), queued);
@@ -70,7 +73,9 @@ final class JsonTransport implements Transport {
 
     @Override
     public Connection openConnection() {
-        return usesWebSocket ? new WebSocketConnection(endpoints, http, selectUrl()) : grpc.openConnection();
+        return protocol == Protocol.HTTP
+                ? grpc.openConnection()
+                : new WebSocketConnection(endpoints, http, selectUrl());
     }
 
     @Override

@@ -9,10 +9,12 @@ public enum Protocol {
     /** Updates and one-shot queries as JSON over HTTP; standing queries over gRPC. */
     HTTP,
     /** Like {@link #HTTP}, with standing queries as JSON over WebSocket. */
-    WEBSOCKET;
+    WEBSOCKET,
+    /** Queries as with {@link #WEBSOCKET}, and updates as with {@link #GRPC}. */
+    MIXED;
 
     public Transport openTransport(Endpoints endpoints) {
-        return this == GRPC ? new GrpcTransport(endpoints) : new JsonTransport(endpoints, this == WEBSOCKET);
+        return this == GRPC ? new GrpcTransport(endpoints) : new JsonTransport(endpoints, this);
     }
 
     /** Returns the name on the command line. */

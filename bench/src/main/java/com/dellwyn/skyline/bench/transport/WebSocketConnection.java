@@ -139,6 +139,7 @@ final class WebSocketConnection implements Transport.Connection, WebSocket.Liste
         }
         return PackedAnswer.newBuilder()
                 .setReset(answer.getReset())
+                .setTotalCount(answer.getTotalCount())
                 .setChanges(changes.drain())
                 .build();
     }

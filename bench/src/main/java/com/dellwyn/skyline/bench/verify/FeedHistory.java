@@ -43,7 +43,7 @@ public final class FeedHistory implements FleetHistory {
         clients.getFirst().exportFleet(page -> {
             cut = Cuts.toArray(page.getCutList());
             pendingPages.add(
-                    CompletableFuture.runAsync(() -> page.getTrucksList().forEach(target::applyUpdate)));
+                    CompletableFuture.runAsync(() -> page.getTrucksList().forEach(target::addExportedRow)));
             if (pendingPages.size() > MAX_PENDING_PAGE_COUNT) {
                 pendingPages.remove().join();
             }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.bench.verify;
 
 import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.MemberOrder;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.Pickup;
@@ -59,6 +60,20 @@ public final class HeldAnswer {
         cut = newCut;
     }
 
+    /** Returns the best member of a window. */
+    public synchronized Optional<Member> findFirstMember() {
+        return decodeMembers().stream()
+                .min(MemberOrder.parseName(query.getOrderBy()).createComparator(query.getScoreWeights()));
+    }
+
+    private List<Member> decodeMembers() {
+        ByteString allChanges = changes.drain();
+        changes.addAll(allChanges);
+        Map<String, Member> members = new HashMap<>();
+        PackedChanges.decodeMembers(allChanges, members::remove, member -> members.put(member.getTruckId(), member));
+        return List.copyOf(members.values());
+    }
+
     synchronized boolean hasMovedSinceSample() {
         return revision > sampledRevision;
     }
@@ -69,15 +84,11 @@ public final class HeldAnswer {
             return Optional.empty();
         }
         sampledRevision = revision;
-        ByteString allChanges = changes.drain();
-        changes.addAll(allChanges);
-        Map<String, Member> members = new HashMap<>();
-        PackedChanges.decodeMembers(allChanges, members::remove, member -> members.put(member.getTruckId(), member));
         return Optional.of(new AnswerSample(
                 query.toBuilder().setPickup(pickups.get(revision - 1)).build(),
                 revision,
                 Arrays.stream(cut).boxed().toList(),
-                List.copyOf(members.values()),
+                decodeMembers(),
                 totalCount));
     }
 }

@@ -63,7 +63,7 @@ final class NamedProfiles {
 
     static Profile createProfile(Workload workload) {
         Profile base = switch (workload.kind()) {
-            case INDEPENDENT, ANTICORRELATED, RESURFACE, HOTSPOT, OVERLAP, HIGHWAY, WORLD, REALTIME ->
+            case INDEPENDENT, ANTICORRELATED, RESURFACE, HOTSPOT, OVERLAP, HIGHWAY, WORLD, REALTIME, DISPATCH ->
                 createNationwideProfile(workload);
             case METRO -> createMetroProfile(HEAVY_TAILED_CLOUDS, NO_DEPOTS);
             case DEPOT ->

@@ -1,7 +1,9 @@
 package com.dellwyn.skyline.bench.workload;
 
+import com.dellwyn.skyline.api.MemberOrder;
 import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.ScoreWeights;
 import com.dellwyn.skyline.api.Subscribe;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +28,16 @@ public final class QueryGenerator {
     private static final double INVERSE_GOLDEN_RATIO = (Math.sqrt(5) - 1) / 2;
     /** The share of the moves that go to the pickups that have yet to follow the surge, while there are any. */
     private static final double SURGE_MOVE_SHARE = 0.8;
+
+    private static final int WINDOW_SIZE = 20;
+
+    /** In dollars: a load of 500 miles, 2 per empty mile, and 50 for a star or 10 for an hour left. */
+    private static final ScoreWeights LOAD_COST_WEIGHTS = ScoreWeights.newBuilder()
+            .setPricePerMile(500)
+            .setDistanceMiles(2)
+            .setRating(50)
+            .setHoursLeft(10)
+            .build();
 
     private static final double LONG_MOVE_METERS = 50_000;
     private static final double SHORT_MOVE_SHARE = 0.9 / 0.99;
@@ -89,10 +101,23 @@ public final class QueryGenerator {
                 .setPickup(toPickup(drawPickup(index, queryRandom)))
                 .setThreshold(drawThreshold())
                 .setIncludeDetails(index % DETAILS_INTERVAL == 0);
+        if (workload.kind() == WorkloadKind.DISPATCH) {
+            setWindow(query, index);
+        }
         if (workload.hasVariant(Variant.LIMITS)) {
             drawLimits(query);
         }
         return query.build();
+    }
+
+    /** Half of the dispatchers rank by the cost of a load, and the others by distance or by price. */
+    private static void setWindow(Subscribe.Builder query, int index) {
+        query.setIncludeDetails(true).setLimit(WINDOW_SIZE);
+        if (index % 2 == 0) {
+            query.setOrderBy(MemberOrder.SCORE.getName()).setScoreWeights(LOAD_COST_WEIGHTS);
+        } else {
+            query.setOrderBy((index % 4 == 1 ? MemberOrder.DISTANCE : MemberOrder.PRICE_PER_MILE).getName());
+        }
     }
 
     /** Moves a random query. Pickups of a site stay at that site. */

@@ -31,6 +31,7 @@ public record Workload(
 
     private static final FullLoad STANDARD_LOAD = new FullLoad(2_000_000, 60_000, 30_000);
     private static final FullLoad REALTIME_LOAD = new FullLoad(5_000_000, 1_000_000, 150_000);
+    private static final double DISPATCH_HOLDS_PER_SECOND = 200;
     private static final int QUERIES_PER_CONNECTION = 5;
     private static final double MOVE_INTERVAL_SECONDS = 30;
     private static final int MAX_PORT_PICKUP_COUNT = 1_000_000;
@@ -91,6 +92,10 @@ public record Workload(
         return (portPickupCount > 0 ? portPickupCount : getFullLoad().queryCount() * scale)
                 / MOVE_INTERVAL_SECONDS
                 / shardCount;
+    }
+
+    public double getHoldsPerSecond() {
+        return kind == WorkloadKind.DISPATCH ? DISPATCH_HOLDS_PER_SECOND * scale / shardCount : 0;
     }
 
     public int getQueryCount() {

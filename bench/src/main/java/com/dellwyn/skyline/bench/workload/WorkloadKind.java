@@ -26,6 +26,8 @@ public enum WorkloadKind {
     WORLD,
     /** Anti-correlated, with 2.5 times the trucks, each of which reports every 5 s, and 5 times the queries. */
     REALTIME,
+    /** Anti-correlated, with every query a window of 20 trucks, whose first trucks are booked. */
+    DISPATCH,
     /** Every distribution is itself drawn from the seed. */
     RANDOM;
 
