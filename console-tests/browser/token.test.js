@@ -33,10 +33,11 @@ test("asks for a token when the gateway requires one, and says that the cluster 
   await runSkyline("init", "--config", join(directory, "node.json"));
 
   const token = readFileSync(join(directory, "security", "read.token"), "utf8");
+  const monitorToken = readFileSync(join(directory, "security", "monitor.token"), "utf8");
   for (const browserName of BROWSER_NAMES) {
     const browser = await launchBrowser(browserName);
     await context
-      .test(browserName, () => logIn(browser, `https://${public_address}`, token))
+      .test(browserName, () => logIn(browser, `https://${public_address}`, token, monitorToken))
       .finally(() => browser.close());
   }
 });
@@ -45,8 +46,9 @@ test("asks for a token when the gateway requires one, and says that the cluster 
  * @param {import("playwright-core").Browser} browser
  * @param {string} url
  * @param {string} readToken
+ * @param {string} monitorToken
  */
-async function logIn(browser, url, readToken) {
+async function logIn(browser, url, readToken, monitorToken) {
   // The browser does not know the certificate authority that this test has just created.
   const page = await browser.newPage({ ignoreHTTPSErrors: true });
   page.setDefaultTimeout(TIMEOUT_MS);
@@ -65,11 +67,13 @@ async function logIn(browser, url, readToken) {
   await enterToken("two words");
   await waitForText(page, "#token-error", /must have only ASCII letters/);
   // In Firefox, page.fill takes a minute for a value of this length.
-  await page.locator("#token").evaluate((input) => void Object.assign(input, { value: "x".repeat(9000) }));
+  await page.locator("#token").evaluate((input) => void Object.assign(input, { value: "x".repeat(17_000) }));
   await page.keyboard.press("Enter");
-  await waitForText(page, "#token-error", /has 9000 characters/);
+  await waitForText(page, "#token-error", /has 17000 characters/);
   await enterToken("unknown");
-  await waitForText(page, "#token-error", /does not know that token/);
+  await waitForText(page, "#token-error", /the token is unknown/);
+  await enterToken(monitorToken);
+  await waitForText(page, "#token-error", /requires query/);
   await enterToken(readToken);
   await waitForText(page, "#connection", /^Live$/);
   await page.reload();

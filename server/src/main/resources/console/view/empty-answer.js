@@ -29,7 +29,15 @@ export function mountEmptyAnswer(store, gateway) {
     if (!isEmpty) {
       poller.stop();
     } else if (!isPolling) {
-      poller.start(() => gateway.client.getStatus());
+      poller.start(() =>
+        gateway.client.getStatus().catch((error) => {
+          // A dispatcher's token may not read the status, and the gateway logs each refusal.
+          if (error.code === "PERMISSION_DENIED") {
+            poller.stop();
+          }
+          throw error;
+        }),
+      );
     }
     isPolling = isEmpty;
     showMessage();

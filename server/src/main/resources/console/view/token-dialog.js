@@ -16,9 +16,12 @@ export function mountTokenDialog(store, gateway, onToken) {
 
   button.addEventListener("click", () => dialog.showModal());
   store.observeState(["error"], () => {
-    button.hidden = store.state.error?.code !== "UNAUTHENTICATED";
+    const { error } = store.state;
+    // PERMISSION_DENIED without a token is about the origin.
+    const hasToken = gateway.options.token !== undefined;
+    button.hidden = error?.code !== "UNAUTHENTICATED" && !(hasToken && error?.code === "PERMISSION_DENIED");
     if (!button.hidden && !dialog.open) {
-      setText(message, gateway.options.token === undefined ? "" : "The gateway does not know that token.");
+      setText(message, hasToken ? `Refused: ${error?.message}.` : "");
       dialog.showModal();
     }
   });
