@@ -22,6 +22,11 @@ of a frozen truck and the at-most-once batches without new code. The alternative
 Reading the age's code found one way to expire early. Two threads took their `elapsed_ms` and then proposed, so an entry with a
 minute of idle time could follow a hold that had begun after that minute. Both steps now run under one lock. No test provokes it.
 
+The first version of the downtime rule was wrong. It kept the offset of the last confirmed entry through unconfirmed ones, so a
+later restart charged an old downtime to holds that had begun after it. A test on real processes, with one wrong clock and one node
+down, booked 25 of 40 trucks twice. The simulation's faults had never combined an outage with an unconfirmed clock, and the unit
+test had the wrong order built in. An unconfirmed entry now clears the offset, which can only make a hold late.
+
 ## Checks
 
 `HoldSimulationTest` checks linearizability just in time, with calls of unknown outcome enabled until their id has ended. That

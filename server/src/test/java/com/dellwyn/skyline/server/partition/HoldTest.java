@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of holds in a partition's log. HoldSimulationTest runs them in a cluster with faults. */
 class HoldTest {
@@ -253,11 +255,33 @@ class HoldTest {
         Command.Builder restart = Command.newBuilder().setRestart(Restart.getDefaultInstance());
         commitAfterStep(Duration.ZERO, idleEntry, ClockStatus.CLOCK_STATUS_CONFIRMED);
         commitAfterStep(Duration.ofDays(1), idleEntry, ClockStatus.CLOCK_STATUS_CONFIRMED);
-        commitAfterStep(Duration.ofSeconds(20), restart, ClockStatus.CLOCK_STATUS_UNCONFIRMED);
-        commitAfterStep(Duration.ofSeconds(22), restart, ClockStatus.CLOCK_STATUS_CONFIRMED);
+        commitAfterStep(Duration.ofSeconds(42), restart, ClockStatus.CLOCK_STATUS_CONFIRMED);
 
         assertThat(isHeldAfter(Duration.ofSeconds(20))).isTrue();
         assertThat(isHeldAfter(Duration.ofMillis(1))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"begins", "is extended", "is adopted"})
+    void downtimeDoesNotCountForAHoldThatFollowsItUnderAnUnconfirmedClock(String event) {
+        owner.createTruck(ID, 0);
+        SimulatedPartition lastOwner = event.equals("is adopted") ? other : directory;
+        if (!event.equals("begins")) {
+            sendCommand(createHold("a").setTtlMs(event.equals("is adopted") ? 90_000 : 1_000));
+        }
+        Command.Builder restart = Command.newBuilder().setRestart(Restart.getDefaultInstance());
+        lastOwner.commitCommand(restart.setClockStatus(ClockStatus.CLOCK_STATUS_CONFIRMED));
+        lastOwner.nowMs += 70_000;
+        lastOwner.commitCommand(restart.setClockStatus(ClockStatus.CLOCK_STATUS_UNCONFIRMED));
+        if (lastOwner == owner) {
+            sendCommand(createHold("a").setTtlMs(90_000));
+        } else {
+            moveTruck(lastOwner);
+        }
+
+        commitAfterStep(Duration.ZERO, restart, ClockStatus.CLOCK_STATUS_CONFIRMED);
+
+        assertThat(isHeldAfter(Duration.ofSeconds(90))).isTrue();
     }
 
     private void commitAfterStep(Duration clockStep, Command.Builder command, ClockStatus status) {

@@ -45,7 +45,7 @@ public final class Holds {
     private final NavigableSet<Deadline> deadlines = new TreeSet<>(Comparator.comparingLong(Deadline::ageMs)
             .thenComparing(Deadline::truckId, ByteString.unsignedLexicographicalComparator()));
 
-    /** The time minus the age, at the last entry with a confirmed clock. */
+    /** The time minus the age at the last entry, if its clock was confirmed. */
     private OptionalLong clockOffsetMs = OptionalLong.empty();
 
     Holds(PartitionState state, RowTable trucks) {
@@ -69,6 +69,8 @@ public final class Holds {
             state.getDirectory().dropOwnRegistration(truckId, effects);
         }
         if (command.getClockStatus() != ClockStatus.CLOCK_STATUS_CONFIRMED) {
+            // A hold that this entry begins, extends or adopts must not be charged with an earlier downtime.
+            clockOffsetMs = OptionalLong.empty();
             return;
         }
         long offsetMs = command.getTimeMs() - effects.ageMs;
