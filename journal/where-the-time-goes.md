@@ -59,7 +59,7 @@ Their answers are unchecked. In E, 476 updates failed for good after their retri
 So the throughput is held up to **750,000/s**, at least for 20 s, and the p99 of about 500 ms up to **250,000/s**. **No rate kept the maximum under 2 s** on these machines: B had 5 s at
 100,000/s. The best 10 s were 948,000/s on 175 cores, in D.
 
-The layout of E, for `bench/profile/run`, with the hosts left out:
+The whole reports of [D](where-the-time-goes/run-d.md) and [E](where-the-time-goes/run-e.md) are kept for comparison. The layout of E, for `bench/profile/run`, with the hosts left out:
 
     {"nodes": [{"roles": ["gateway"], "hosts": []}, {"roles": ["partition"], "hosts": []}, {"roles": ["coordinator"], "hosts": []}],
      "bench_options": ["--workload=realtime", "--seed=4201", "--rate-factors=0.25,0.5,0.75,1,1"], "driver_count": 14,
@@ -199,6 +199,11 @@ small, and are no baseline. The limit is 0.4 to 0.5 ms. Each verified 60 answers
 
 The second run shows what freshness hides: 0.78 s, while answers were 25 s behind the trucks. In its first 30 s, under 4,000 updates/s were
 acknowledged, while the servers used 7 to 9 cores.
+
+`dispatch` has no usable figure yet. At scale 0.02 on 4 CPUs it held, with a p99 of 254 ms, holds of 51 ms at p99, and 14 KB/s for five windows with only
+4 partitions in the cut. At scales 1.0 and 0.5 it was 100% late, while other programs took about 60 and 76% of the cores. At 1.0, 22,386 queries failed, and the driver
+then read all sockets on one thread. That run was not repeated with several. At 0.5 none failed and 60 answers were right. In its profile, refilling windows
+(`WindowUpdater.fillPrefix`, mostly for moves) took 45% of the zones' time, and JSON encoding 46% of the gateways' event loops.
 
 ## What to change, in order
 
