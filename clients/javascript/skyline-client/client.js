@@ -3,7 +3,9 @@
 /** @import {ExplainResponse, Query, SkylineRequest, SkylineResponse, StatusResponse} from "./messages.js" */
 /** @import {TruckResponse, Update, UpdateResult} from "./messages.js" */
 /** @import {HoldRequest} from "./messages.js" */
+/** @import {ChangePage} from "./messages.js" */
 /** @import {QueryListener} from "./standing-query.js" */
+import { readExport } from "./fleet-export.js";
 import { Gateways, createClosedError } from "./gateways.js";
 import { holdTruck, releaseHold } from "./holds.js";
 import { StandingQuery } from "./standing-query.js";
@@ -14,6 +16,9 @@ import { NO_WINDOW } from "./window.js";
 /** Bounds the memory and the pauses of `applyUpdates`. */
 const CHUNK_UPDATE_COUNT = 5000;
 const MAX_PENDING_CHUNK_COUNT = 8;
+
+/** Below the idle timeouts of common proxies. */
+const FOLLOW_WAIT_MS = 10_000;
 
 /** A client of one cluster. A call that fails rejects with a SkylineError. */
 export class SkylineClient {
@@ -102,6 +107,36 @@ export class SkylineClient {
    */
   releaseHold(hold) {
     return releaseHold(this.#gateways, hold);
+  }
+
+  /**
+   * Returns the next changes of the whole fleet. Without `after`, the feed starts now.
+   * @param {{after?: number[], wait_ms?: number}} [request]
+   * @returns {Promise<ChangePage>}
+   */
+  readChanges(request = {}) {
+    const waitMs = Math.max(0, Number(request.wait_ms) || 0);
+    return this.#gateways.callWithRetries("/v1/changes", request, undefined, { waitMs });
+  }
+
+  /**
+   * Yields every page after the cut `after`, or from now on. A page without changes only advances the cut.
+   * @param {number[]} [after]
+   * @returns {AsyncGenerator<ChangePage, never>}
+   */
+  async *followChanges(after) {
+    // A retry of a long poll without a cut would skip the changes since its first attempt.
+    let page = await this.readChanges({ after });
+    while (true) {
+      const through = [...page.through];
+      yield page;
+      page = await this.readChanges({ after: through, wait_ms: FOLLOW_WAIT_MS });
+    }
+  }
+
+  /** Yields the fleet at one cut, in at least one page. If the loop ends without an error, the export is complete. */
+  exportFleet() {
+    return readExport(this.#gateways);
   }
 
   /** @returns {Promise<StatusResponse>} */

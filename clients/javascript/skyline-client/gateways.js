@@ -23,6 +23,12 @@ const CODES_BY_PROXY_STATUS = new Map([
   [431, "FAILED_PRECONDITION"],
 ]);
 
+/**
+ * @typedef {object} CallOptions
+ * @property {number} [waitMs] For how long the gateway may hold the request on purpose. It extends the timeouts.
+ * @property {boolean} [isStream] The result is the Response, whose body the caller reads.
+ */
+
 /** The options and the HTTP transport. All traffic goes to one gateway until that fails. */
 export class Gateways {
   #urls;
@@ -137,14 +143,15 @@ export class Gateways {
    * @param {string} path
    * @param {object} [message] The body of a POST request.
    * @param {(error: SkylineError) => boolean} [allowsRetry] Is asked before each retry.
+   * @param {CallOptions} [options]
    */
-  async callWithRetries(path, message, allowsRetry = () => true) {
+  async callWithRetries(path, message, allowsRetry = () => true, options = {}) {
     const body = message && encodeMessage(message);
-    const deadlineMs = performance.now() + this.timeoutMs;
+    const deadlineMs = performance.now() + this.timeoutMs + (options.waitMs ?? 0);
     let timeoutCount = 0;
     for (let attemptCount = 1; ; attemptCount++) {
       try {
-        return await this.callOnce(path, body, timeoutCount, deadlineMs);
+        return await this.callOnce(path, body, timeoutCount, deadlineMs, options);
       } catch (error) {
         const { code } = /** @type {SkylineError} */ (error);
         timeoutCount += code === "DEADLINE_EXCEEDED" ? 1 : 0;
@@ -177,12 +184,16 @@ export class Gateways {
    * @param {string | undefined} body
    * @param {number} timeoutCount The earlier attempts that timed out.
    * @param {number} deadlineMs
+   * @param {CallOptions} [options]
    */
-  async callOnce(path, body, timeoutCount, deadlineMs) {
+  async callOnce(path, body, timeoutCount, deadlineMs, { waitMs = 0, isStream = false } = {}) {
     const url = this.currentUrl;
-    const timeoutMs = Math.min(this.attemptTimeoutMs * 2 ** timeoutCount, deadlineMs - performance.now());
+    const attemptMs = Math.min(this.attemptTimeoutMs * 2 ** timeoutCount + waitMs, deadlineMs - performance.now());
+    const timeoutMs = Math.max(1, Math.ceil(attemptMs));
     try {
-      return JSON.parse(await this.fetchText(url, path, body, Math.max(1, Math.ceil(timeoutMs))));
+      return isStream
+        ? await this.#fetchResponse(url, path, body, timeoutMs, async (response) => response)
+        : JSON.parse(await this.fetchText(url, path, body, timeoutMs));
     } catch (cause) {
       const error =
         cause instanceof SkylineError ? cause : new SkylineError("UNKNOWN", `${url}${path} is not JSON`, { cause });
@@ -199,7 +210,19 @@ export class Gateways {
    * @param {string | undefined} body
    * @param {number} timeoutMs
    */
-  async fetchText(url, path, body, timeoutMs) {
+  fetchText(url, path, body, timeoutMs) {
+    return this.#fetchResponse(url, path, body, timeoutMs, (response) => response.text());
+  }
+
+  /**
+   * @template T
+   * @param {string} url
+   * @param {string} path
+   * @param {string | undefined} body
+   * @param {number} timeoutMs
+   * @param {(response: Response) => Promise<T>} readResponse
+   */
+  async #fetchResponse(url, path, body, timeoutMs, readResponse) {
     if (this.isClosed) {
       throw createClosedError();
     }
@@ -219,15 +242,14 @@ export class Gateways {
       const headers = token === undefined ? {} : { authorization: `Bearer ${token}` };
       const method = body === undefined ? "GET" : "POST";
       const response = await fetch(url + path, { method, headers, body, signal: request.signal });
-      const text = await response.text();
       if (!response.ok) {
-        const error = parseError(response, text);
+        const error = parseError(response, await response.text());
         throw tokenRequest ? this.tokens.recordFailure(error, tokenRequest) : error;
       }
       if (tokenRequest) {
         this.tokens.recordAcceptance();
       }
-      return text;
+      return await readResponse(response);
     } catch (cause) {
       throw cause instanceof SkylineError
         ? cause

@@ -121,6 +121,24 @@
  */
 
 /**
+ * @typedef {object} Change
+ * @property {string} truck_id
+ * @property {number} version
+ * @property {Truck | null} truck Null if the truck is removed or incomplete.
+ * @property {number} partition
+ * @property {number} sequence
+ * @property {number} committed_at_ms
+ */
+
+/** @typedef {{changes: Change[], through: number[]}} ChangePage */
+
+/**
+ * @typedef {object} ExportPage
+ * @property {number[]} cut
+ * @property {(Update & {expired?: boolean, field_times_ms: Record<string, number>})[]} updates One per truck, which may be removed or incomplete.
+ */
+
+/**
  * @typedef {object} NodeStatus
  * @property {number} id
  * @property {string} url

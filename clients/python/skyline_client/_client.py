@@ -2,22 +2,36 @@ import asyncio
 import copy
 import ssl
 from collections import deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from typing import Any, Self, cast
 
 from . import _holds
 from ._errors import SkylineError
+from ._export import read_export
 from ._gateways import Gateways
 from ._standing_query import StandingQuery
 from ._token_source import TokenProvider, TokenSource
 from ._update_writer import UpdateWriter
 from ._watcher import Watcher
 from ._window import WINDOW_FIELDS
-from .messages import ExplainResponse, HoldResponse, Query, SkylineResponse, TruckResponse, Update, UpdateResult
+from .messages import (
+    ChangePage,
+    ExportPage,
+    ExplainResponse,
+    HoldResponse,
+    Query,
+    SkylineResponse,
+    TruckResponse,
+    Update,
+    UpdateResult,
+)
 
 # These bound the memory of apply_updates, and its pauses of the event loop.
 _MAX_PENDING_UPDATE_COUNT = 40_000
 _CHUNK_UPDATE_COUNT = 2500
+
+# Below the idle timeouts of common proxies.
+_FOLLOW_WAIT_SECONDS = 10
 
 
 class SkylineClient:
@@ -124,6 +138,25 @@ class SkylineClient:
     async def release_hold(self, truck_id: str, hold_id: str) -> HoldResponse:
         """Ends only hold_id, also if its hold has not arrived yet."""
         return await _holds.release_hold(self._gateways, truck_id, hold_id)
+
+    async def read_changes(self, after: Sequence[int] = (), *, wait_seconds: float = 0) -> ChangePage:
+        """Returns the next changes of the whole fleet. Without after, the feed starts now."""
+        request = {"after": list(after), "wait_ms": round(wait_seconds * 1000)}
+        page = await self._gateways.call_with_retries("/v1/changes", request, wait_seconds=max(0, wait_seconds))
+        return cast(ChangePage, page)
+
+    async def follow_changes(self, after: Sequence[int] = ()) -> AsyncGenerator[ChangePage, None]:
+        """Yields every page after the cut after, or from now on. A page without changes only advances the cut."""
+        # A retry of a long poll without a cut would skip the changes since its first attempt.
+        page = await self.read_changes(after)
+        while True:
+            through = list(page["through"])
+            yield page
+            page = await self.read_changes(through, wait_seconds=_FOLLOW_WAIT_SECONDS)
+
+    def export_fleet(self) -> AsyncGenerator[ExportPage, None]:
+        """Yields the fleet at one cut, in at least one page. If the loop ends without an error, it is complete."""
+        return read_export(self._gateways)
 
     async def get_status(self) -> dict[str, Any]:
         return cast(dict[str, Any], await self._gateways.call_with_retries("/v1/status"))

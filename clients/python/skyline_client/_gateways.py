@@ -138,16 +138,23 @@ class Gateways:
         path: str,
         message: Mapping[str, object] | None = None,
         allow_retry: Callable[[SkylineError], bool] = lambda _: True,
+        *,
+        wait_seconds: float = 0,
+        is_stream: bool = False,
     ) -> Any:
-        """Makes an idempotent call. With a message it is a POST request. allow_retry is asked before each retry."""
+        """Makes an idempotent call. With a message it is a POST request. allow_retry is asked before each retry.
+
+        The gateway may hold the request for wait_seconds, which extends the timeouts. With is_stream the result is the
+        response, which the caller reads and closes.
+        """
         body = None if message is None else encode_message(message)
-        deadline = time.monotonic() + self.timeout_seconds
+        deadline = time.monotonic() + self.timeout_seconds + wait_seconds
         attempt_count = 0
         timeout_count = 0
         while True:
             attempt_count += 1
             try:
-                return await self.call_once(path, body, timeout_count, deadline)
+                return await self.call_once(path, body, timeout_count, deadline, wait_seconds, is_stream)
             except SkylineError as error:
                 timeout_count += error.code == "DEADLINE_EXCEEDED"
                 delay_seconds = self.find_retry_delay_seconds(error.code, attempt_count, deadline)
@@ -163,15 +170,23 @@ class Gateways:
         is_retried = code in RETRYABLE_CODES and not self.is_closed and time.monotonic() + delay_seconds < deadline
         return delay_seconds if is_retried else None
 
-    async def call_once(self, path: str, body: str | None, timeout_count: int, deadline: float) -> Any:
+    async def call_once(
+        self,
+        path: str,
+        body: str | None,
+        timeout_count: int,
+        deadline: float,
+        wait_seconds: float = 0,
+        is_stream: bool = False,
+    ) -> Any:
         url = self.current_url
-        attempt_timeout_seconds = self.attempt_timeout_seconds * 2 ** min(timeout_count, 16)
+        attempt_timeout_seconds = self.attempt_timeout_seconds * 2 ** min(timeout_count, 16) + wait_seconds
+        timeout_seconds = min(attempt_timeout_seconds, deadline - time.monotonic())
         try:
-            return json.loads(
-                await self.fetch_body(
-                    self._call_session, url, path, body, min(attempt_timeout_seconds, deadline - time.monotonic())
-                )
+            response, content = await self._fetch_response(
+                self._call_session, url, path, body, timeout_seconds, is_stream
             )
+            return response if is_stream else json.loads(content)
         except ValueError as cause:
             self.record_failure(url)
             raise SkylineError("UNKNOWN", f"{url}{path} is not JSON") from cause
@@ -183,6 +198,18 @@ class Gateways:
     async def fetch_body(
         self, session: aiohttp.ClientSession, url: str, path: str, body: str | None, timeout_seconds: float
     ) -> bytes:
+        return (await self._fetch_response(session, url, path, body, timeout_seconds, False))[1]
+
+    async def _fetch_response(
+        self,
+        session: aiohttp.ClientSession,
+        url: str,
+        path: str,
+        body: str | None,
+        timeout_seconds: float,
+        is_stream: bool,
+    ) -> tuple[aiohttp.ClientResponse, bytes]:
+        """With is_stream, a successful response stays open and unread."""
         # Probes need no token, and say nothing about one.
         needs_token = path.startswith("/v1/")
         method = "GET" if body is None else "POST"
@@ -191,8 +218,8 @@ class Gateways:
                 token = await self.tokens.get_token() if needs_token else None
                 if self.is_closed:
                     raise create_closed_error()
-                async with session.request(method, url + path, data=body, headers=_create_headers(token)) as response:
-                    content = await response.read()
+                response = await session.request(method, url + path, data=body, headers=_create_headers(token))
+                content = b"" if is_stream and response.status == 200 else await response.read()
         except TimeoutError as cause:
             raise SkylineError(
                 "DEADLINE_EXCEEDED", f"{url}{path} did not respond within {timeout_seconds:.3g} s"
@@ -204,4 +231,4 @@ class Gateways:
             raise self.tokens.record_failure(error, token) if needs_token else error
         if needs_token:
             self.tokens.record_acceptance()
-        return content
+        return response, content

@@ -148,3 +148,31 @@ class ExplainResponse(TypedDict):
     exclusions: list[str]
     rivals: list[Rival]
     rival_count: int
+
+
+class Change(TypedDict):
+    """truck is None if the truck is removed or incomplete."""
+
+    truck_id: str
+    version: int
+    truck: Truck | None
+    partition: int
+    sequence: int
+    committed_at_ms: int
+
+
+class ChangePage(TypedDict):
+    changes: list[Change]
+    through: list[int]
+
+
+class ExportedUpdate(Update, total=False):
+    expired: bool
+    field_times_ms: Required[dict[str, int]]
+
+
+class ExportPage(TypedDict):
+    """Has one update per truck, which may be removed or incomplete."""
+
+    cut: list[int]
+    updates: list[ExportedUpdate]
