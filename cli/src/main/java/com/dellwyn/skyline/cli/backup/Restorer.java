@@ -25,7 +25,7 @@ public final class Restorer {
     /** Their rows stay below the updates that a gateway admits in any case. */
     private static final int CONCURRENT_REQUEST_COUNT = 24;
 
-    private record PageResult(int rowCount, long changedRowCount) {}
+    private record PageResult(int rowCount, long changedRowCount, boolean isFinished) {}
 
     private final Function<RestoreRequest, RestoreResponse> cluster;
     private final ProgressBar progress;
@@ -61,6 +61,7 @@ public final class Restorer {
             try {
                 spool.readPages()
                         .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, page -> sendPage(request, page)))
+                        .takeWhile(page -> !page.isFinished())
                         .forEachOrdered(page -> countPage(page, summary));
                 var _ = cluster.apply(request.toBuilder()
                         .setFinish(RestoreRequest.Finish.getDefaultInstance())
@@ -75,7 +76,7 @@ public final class Restorer {
                                         onlyMissing ? "" : "; until then the cluster serves nothing else"))
                         .asRuntimeException();
             }
-            return new Result(sentRowCount, onlyMissing ? changedRowCount : sentRowCount);
+            return new Result(summary.getRowCount(), onlyMissing ? changedRowCount : summary.getRowCount());
         }
     }
 
@@ -119,7 +120,7 @@ public final class Restorer {
             RestoreRequest.Rows rows = RestoreRequest.Rows.parseFrom(page);
             RestoreResponse response =
                     cluster.apply(request.toBuilder().setRows(rows).build());
-            return new PageResult(rows.getRowsCount(), response.getChangedRowCount());
+            return new PageResult(rows.getRowsCount(), response.getChangedRowCount(), response.getFinished());
         } catch (InvalidProtocolBufferException e) {
             throw new UncheckedIOException(e);
         }

@@ -72,7 +72,7 @@ final class FleetRestore {
         RestoreResponse.Builder response = RestoreResponse.newBuilder();
         switch (request.getStepCase()) {
             case BEGIN -> response.setFinished(beginRestore());
-            case ROWS -> response.setChangedRowCount(loadRows(request.getRows().getRowsList()));
+            case ROWS -> loadRows(request.getRows().getRowsList(), response);
             case FINISH -> {
                 if (!request.getOnlyMissing()) {
                     finishRestore(captureCut());
@@ -147,8 +147,7 @@ final class FleetRestore {
                         .formatted(cut.countTrucks(), cut.countAbsentTrucks()));
     }
 
-    /** Returns the number of rows that changed something. */
-    private long loadRows(List<TruckRow> rows) {
+    private void loadRows(List<TruckRow> rows, RestoreResponse.Builder response) {
         UpdateRouter.checkUpdateCount(rows.size());
         List<FieldUpdate> updates = rows.stream().map(this::convertRow).toList();
         UpdateRequest.Builder trucks = UpdateRequest.newBuilder();
@@ -158,19 +157,28 @@ final class FleetRestore {
                 .getResultsList();
         for (UpdateResult result : results) {
             if (result.hasError()) {
+                // A concurrent attempt may have loaded these rows, and finished.
+                boolean isRefused = result.getError().getMessage().equals(RestoreGate.RESTORING.getDescription());
+                if (isRefused && !request.getOnlyMissing() && isCountConfirmed(captureCut())) {
+                    response.setFinished(true);
+                    return;
+                }
                 throw Status.fromCode(Status.Code.valueOf(result.getError().getCode()))
                         .withDescription(result.getError().getMessage())
                         .asRuntimeException();
             }
         }
-        return results.stream().filter(UpdateResult::getApplied).count();
+        response.setChangedRowCount(
+                results.stream().filter(UpdateResult::getApplied).count());
     }
 
     private FieldUpdate convertRow(TruckRow row) {
         FieldUpdate.Builder update = UpdateValidator.validateRow(row).toBuilder();
         RestoredRow.Builder restored =
                 update.getRestoredBuilder().setRestoreId(request.getOnlyMissing() ? "" : request.getRestoreId());
-        if (row.hasPositionAgeMs() && summary.hasTakenAtMs()) {
+        // The hold of a removed truck also counts from this time.
+        if (summary.hasTakenAtMs()
+                && (row.hasPositionAgeMs() || update.getFixes().isEmpty())) {
             restored.setPositionAgeTimeMs(summary.getTakenAtMs());
         }
         return update.build();

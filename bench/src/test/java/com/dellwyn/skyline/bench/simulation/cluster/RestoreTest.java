@@ -150,9 +150,9 @@ final class RestoreTest {
             simulation.runFor(Duration.ofMinutes(6));
             assertThat(target.takeBackup().getRowsList()).isEmpty();
 
-            assertThat(target.sendRequests(listRequests(truck, false).subList(1, 2))
-                            .isOk())
-                    .isFalse();
+            assertThat(target.awaitResult(target.getFleet()
+                            .restoreFleet(listRequests(truck, false).get(1))))
+                    .matches(response -> response.getFinished() && response.getChangedRowCount() == 0);
             assertThat(target.takeBackup().getRowsList()).isEmpty();
         });
     }

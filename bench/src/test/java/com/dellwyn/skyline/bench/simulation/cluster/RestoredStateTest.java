@@ -11,16 +11,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.api.BackupPage;
 import com.dellwyn.skyline.api.BackupSummary;
 import com.dellwyn.skyline.api.FieldTimes;
+import com.dellwyn.skyline.api.HoldRequest;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.TruckRow;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.server.security.Caller;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restored cluster knows of its trucks, and that no backup undoes an update. */
@@ -45,6 +48,29 @@ final class RestoredStateTest {
             assertThat(isExpired(target, "recent")).isFalse();
             simulation.runFor(Duration.ofSeconds(15 + TTL_SECONDS / 10));
             assertThat(isExpired(target, "recent")).isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0, true", "false, 120, false", "true, 0, true", "true, 120, false"})
+    void holdCountsTheTimeSinceTheBackup(boolean isRemoved, int delaySeconds, boolean isStillHeld) {
+        BackupPage backup = recordBackup(source -> {
+            source.requireApplied(createTruck("T"));
+            HoldRequest hold = HoldRequest.newBuilder()
+                    .setTruckId("T")
+                    .setHoldId("H")
+                    .setTtlSeconds(60)
+                    .build();
+            source.awaitResult(source.getFleet().holdTruck(hold, Caller.ANONYMOUS));
+            source.requireApplied(isRemoved ? createRemoval("T") : createPosition("T"));
+        });
+        runScenario(target -> {
+            target.shiftClocks(Duration.ofSeconds(delaySeconds));
+            target.restoreBackup(backup);
+            target.requireApplied(createTruck("T"));
+            target.simulation.runFor(Duration.ofSeconds(5));
+
+            assertThat(target.getTruck("T").getTruck().getHeld()).isEqualTo(isStillHeld);
         });
     }
 
