@@ -183,10 +183,9 @@ class Gateways:
         attempt_timeout_seconds = self.attempt_timeout_seconds * 2 ** min(timeout_count, 16) + wait_seconds
         timeout_seconds = min(attempt_timeout_seconds, deadline - time.monotonic())
         try:
-            response, content = await self._fetch_response(
-                self._call_session, url, path, body, timeout_seconds, is_stream
-            )
-            return response if is_stream else json.loads(content)
+            if is_stream:
+                return (await self._fetch_response(self._call_session, url, path, body, timeout_seconds, True))[0]
+            return json.loads(await self.fetch_body(self._call_session, url, path, body, timeout_seconds))
         except ValueError as cause:
             self.record_failure(url)
             raise SkylineError("UNKNOWN", f"{url}{path} is not JSON") from cause

@@ -160,7 +160,8 @@ final class RestoredStateTest {
                     createPosition("moved-after-removal").setObservedAtMs(6),
                     createPosition("removed-in-backup"));
             List<TruckRow> untouchedRows = listStates(target.takeBackup()).stream()
-                    .filter(row -> !row.getUpdate().getTruckId().equals("incomplete"))
+                    .filter(row -> !List.of("incomplete", "removed-in-backup")
+                            .contains(row.getUpdate().getTruckId()))
                     .toList();
 
             target.restoreMissing(backup);
@@ -170,12 +171,40 @@ final class RestoredStateTest {
             assertThat(target.getTruck("incomplete").getTruck())
                     .extracting(Truck::getPricePerMile, Truck::getRating, Truck::getEquipment)
                     .containsExactly(7.0, 4.0, "van");
+            assertThat(target.getReadCode("removed-in-backup")).isEqualTo(Status.Code.NOT_FOUND);
             assertThat(target.getTruck("lost").getTruck().getEquipment()).isEqualTo("van");
             assertThat(target.applyUpdate(createTruck("lost-removal").setObservedAtMs(899))
                             .getApplied())
                     .isFalse();
             target.restoreMissing(backup);
             assertThat(listStates(target.takeBackup())).isEqualTo(rows);
+        });
+    }
+
+    /** The position is newer than all of the backup, or has a time that a wrong clock has put below it. */
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 850})
+    void positionThatArrivesBeforeOnlyMissingDropsNoRemovalAndNoFullUpdate(long positionMs) {
+        BackupPage backup = recordBackup(source -> source.requireApplied(
+                createTruck("full").setObservedAtMs(900),
+                createRemoval("removed").setObservedAtMs(900)));
+        runScenario(target -> {
+            for (String truckId : List.of("full", "removed")) {
+                Update.Builder position = createPosition(truckId).setObservedAtMs(positionMs);
+                position.getFixesBuilder(0).setLat(45);
+                target.requireApplied(position);
+            }
+
+            target.restoreMissing(backup);
+
+            target.applyUpdate(createRemoval("full").setObservedAtMs(800));
+            assertThat(target.getTruck("full").getTruck().getFixes(0).getLat()).isEqualTo(45);
+            target.applyUpdate(createTruck("removed").setObservedAtMs(800));
+            target.requireApplied(
+                    createUpdate("removed").setPricePerMile(1).setRating(1).setHoursLeft(1));
+            assertThat(target.getReadCode("removed")).isEqualTo(Status.Code.NOT_FOUND);
+            target.requireApplied(createTruck("removed"));
+            assertThat(target.getReadCode("removed")).isEqualTo(Status.Code.OK);
         });
     }
 

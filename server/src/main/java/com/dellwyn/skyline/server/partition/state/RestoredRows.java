@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.HoldCommand;
 import com.dellwyn.skyline.server.proto.partition.RestoredRow;
 import com.dellwyn.skyline.server.proto.partition.StoredHold;
+import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
 
 /** Stores the rows of a backup. It adds only what a partition lacks, and compares no time with a stored one. */
 final class RestoredRows {
@@ -24,12 +25,11 @@ final class RestoredRows {
             byte[] row, boolean isFirstRow, FieldUpdate update, Command command, PartitionState state) {
         RestoredRow restored = update.getRestored();
         boolean onlyMissing = restored.getRestoreId().isEmpty();
-        // The values that a removed truck has kept must not complete it.
-        if (!isFirstRow && !(onlyMissing && isIncomplete(row) && !update.getRemove())) {
+        if (!isFirstRow && !(onlyMissing && isIncomplete(row))) {
             return row;
         }
         byte[] previous = onlyMissing ? row : Rows.createEmptyRow(Rows.getId(row), Rows.getVersion(row));
-        FieldUpdate missing = isFirstRow ? update : selectMissingFields(update, Rows.getFieldMask(row));
+        FieldUpdate missing = isFirstRow ? update : selectMissingFields(update, row);
         byte[] next = UpdateRules.mergeUpdate(previous, missing, command.getTimeMs(), state.getAgeMs());
         if (next == previous) {
             return row;
@@ -81,26 +81,34 @@ final class RestoredRows {
         return !Rows.isTruck(row) && Rows.getRemovalTimeMs(row) == NEVER_MS;
     }
 
-    /** Returns the fields of {@code update} that are not in {@code storedMask}, without its removal and its full update. */
-    private static FieldUpdate selectMissingFields(FieldUpdate update, int storedMask) {
-        FieldUpdate.Builder missing = update.toBuilder();
-        missing.getTimesBuilder()
-                .setFullUpdateMs(NEVER_MS)
-                .setRemovalMs(NEVER_MS)
-                .clearRemovalExpired();
+    /**
+     * Returns what the incomplete {@code row} lacks of {@code update}. That includes its removal and its full update, whose times
+     * are lowered as far as the stored values require, so that none is dropped.
+     */
+    private static FieldUpdate selectMissingFields(FieldUpdate update, byte[] row) {
+        FieldUpdate.Builder missing = update.toBuilder().clearRemove();
+        UpdateTimes.Builder times = missing.getTimesBuilder();
+        if (update.getRemove()) {
+            times.setRemovalMs(update.getTimeMs());
+        }
         for (Field field : Field.ALL) {
-            if (field.isIn(storedMask)) {
-                var _ = switch (field) {
-                    case PRICE_PER_MILE -> missing.clearPrice();
-                    case RATING -> missing.clearRating();
-                    case HOURS_LEFT -> missing.clearHours();
-                    case FIXES -> missing.clearFixes().clearExpired();
-                    case EQUIPMENT -> missing.clearEquipment();
-                    case AVAILABLE -> missing.clearAvailable();
-                    case CARRIER_ID -> missing.clearCarrierId();
-                    case TAGS -> missing.clearTags();
-                };
+            long storedMs = Rows.getTimeMs(row, field);
+            if (storedMs != NEVER_MS) {
+                times.setRemovalMs(Math.min(times.getRemovalMs(), storedMs - 1));
+                if (field.isIn(Field.REQUIRED_MASK)) {
+                    times.setFullUpdateMs(Math.min(times.getFullUpdateMs(), storedMs));
+                }
+                // A tie keeps the stored value, and the update stays a full one.
+                times.setFieldMs(field.index, 0);
             }
+        }
+        if (times.getRemovalMs() == NEVER_MS) {
+            // No removal precedes a value with the time 0, and without it the values of a removed truck could complete
+            // the row.
+            if (update.getRemove()) {
+                Field.ALL.forEach(field -> times.setFieldMs(field.index, NEVER_MS));
+            }
+            times.clearRemovalExpired();
         }
         return missing.build();
     }
