@@ -48,9 +48,11 @@ and the winner releases. Times count from the scheduled send. No race had two wi
 | idle, three more runs | 11 to 15 ms | 39 to 63 ms | 83 to 144 ms |
 | one node killed; a refused connection counts as a response | 12 ms | 45 ms | 173 ms |
 | `anticorrelated` at scale 0.03, two runs | 38 and 40 ms | 117 and 94 ms | 212 and 150 ms |
+| at scale 0.02 beside the whole test suite, where the updates' p99 was 2,222 ms | 50 ms | 307 ms | 588 ms |
 
-A hold waits for the same ticks as an update, whose p99 was 206 ms over that whole run. The target of 100 ms at the full load is
+A hold waits for the same ticks as an update, whose p99 was 206 ms over the whole run at scale 0.03. The target of 100 ms at the full load is
 not measured. If it is missed, let a hold flush its gateway's outbox and its leader's batch at once.
 
-That benchmark run reported 4 wrong answers. Each was a truck of the hold load, which the driver did not know: with a second
-writer it needs `--verify-from-feed`.
+The benchmark at scale 0.03 reported 4 wrong answers. Each was a truck of the hold load, which the driver did not know: with a second
+writer it needs `--verify-from-feed`. The run at scale 0.02 had that option, and held trucks that dominate their
+surroundings and have labels. All of its 219 verified answers were right.
