@@ -105,6 +105,7 @@ class SkylineResponse(TypedDict):
     stale: bool
     trucks: list[Member]
     total_count: int
+    hint: NotRequired[str]
 
 
 class Answer(TypedDict):

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.cli.output.AnswerTable;
 import com.dellwyn.skyline.cli.output.Json;
+import com.dellwyn.skyline.cli.output.Terminal;
 import com.dellwyn.skyline.client.SkylineClient;
 import java.io.PrintWriter;
 import java.util.List;
@@ -36,5 +37,8 @@ final class QueryCommand extends ClientCommand {
             out.println(String.join("\n", AnswerTable.formatMembers(shown, "PROBABILITY")));
         }
         out.println(AnswerTable.formatSummary(shown.size(), answer.getTotalCount(), answer.getStale()));
+        if (answer.hasHint()) {
+            out.println(Terminal.escapeText("Hint: " + answer.getHint() + "."));
+        }
     }
 }

@@ -230,6 +230,13 @@ final class CommandsIT {
     }
 
     @Test
+    void emptyAnswerPointsOutAMisspelledEquipment() {
+        assertThat(cluster.startCommand("query --threshold 0.3 --equipment Refer" + PICKUP)
+                        .awaitSuccess())
+                .contains("Hint: equipment is \"refer\", which few or no trucks have");
+    }
+
+    @Test
     void statusListsNodesAndPartitions() {
         JsonNode status = parseJson(cluster.startCommand("status --json").awaitSuccess());
         assertThat(status.get("nodes").findValuesAsText("url")).containsExactlyElementsOf(cluster.getUrls());

@@ -139,6 +139,7 @@ public final class GatewayRole implements AutoCloseable {
             registry.getPrometheusRegistry()
                     .register(new ClusterGauges(() -> FleetStatus.getStatus(admin, fleet), runtime));
             OperatorRoutes.addMetrics(builder, registry, workers);
+            OpenApiDocument.addRoute(builder);
             ConsoleRoute.addConsole(builder, GatewayRole.class.getClassLoader());
             drain.addTo(builder);
             server = PublicPort.startServer(builder, options, runtime::getMonotonicNs, registry);

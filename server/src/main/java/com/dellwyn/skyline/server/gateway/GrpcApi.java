@@ -116,8 +116,12 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     public void querySkyline(SkylineRequest request, StreamObserver<SkylineResponse> responses) {
         sendResult(
                 responses,
-                () -> admission.runOneShot(
-                        ServiceRequestContext.current(), UnknownFields.requireNone(request), queries::querySkyline));
+                () -> admission
+                        .runOneShot(
+                                ServiceRequestContext.current(),
+                                UnknownFields.requireNone(request),
+                                queries::querySkyline)
+                        .thenApply(response -> EquipmentHint.addHint(response, request, admin)));
     }
 
     @Override

@@ -153,13 +153,13 @@ final class HttpApi {
     }
 
     private HttpResponse querySkyline(ServiceRequestContext context, HttpRequest request) {
-        return serveJson(
-                request,
-                json -> admission.runOneShot(
-                        context,
-                        JsonReader.mergeObject(json, SkylineRequest.newBuilder())
-                                .build(),
-                        queries::querySkyline));
+        return serveJson(request, json -> {
+            SkylineRequest message =
+                    JsonReader.mergeObject(json, SkylineRequest.newBuilder()).build();
+            return admission
+                    .runOneShot(context, message, queries::querySkyline)
+                    .thenApply(response -> EquipmentHint.addHint(response, message, admin));
+        });
     }
 
     private HttpResponse explainTruck(ServiceRequestContext context, HttpRequest request) {

@@ -20,11 +20,16 @@ final class RouteTable {
      * @param scope null if the route needs no token
      * @param parameterNames the query parameters that the route reads, or null if the route checks them itself
      * @param isStream whether the call ends when its token does. Other calls finish, so UNAUTHENTICATED implies no effect.
+     * @param grpcMethod of an HTTP route: the method whose messages it carries as JSON
      */
-    record Rule(@Nullable Scope scope, @Nullable List<String> parameterNames, boolean isStream) {}
+    record Rule(
+            @Nullable Scope scope,
+            @Nullable List<String> parameterNames,
+            boolean isStream,
+            @Nullable String grpcMethod) {}
 
-    private static final Rule SELF_CHECKED = new Rule(null, null, false);
-    private static final Rule UNLISTED = new Rule(Scope.ADMIN, List.of(), false);
+    private static final Rule SELF_CHECKED = new Rule(null, null, false, null);
+    private static final Rule UNLISTED = new Rule(Scope.ADMIN, List.of(), false, null);
 
     /** The keys are Armeria's pattern strings. */
     private static final Map<String, Rule> RULES_BY_PATTERN = new HashMap<>();
@@ -53,11 +58,12 @@ final class RouteTable {
                 "/healthz",
                 "/readyz",
                 "/reachz",
+                OpenApiDocument.PATH,
                 "/grpc.health.v1.Health/Check",
                 "/grpc.health.v1.Health/List",
                 "/grpc.health.v1.Health/Watch",
                 "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo")) {
-            RULES_BY_PATTERN.put(pattern, new Rule(null, List.of(), false));
+            RULES_BY_PATTERN.put(pattern, new Rule(null, List.of(), false, null));
         }
         // The route of a node whose gateway has not started.
         RULES_BY_PATTERN.put("/*", SELF_CHECKED);
@@ -67,7 +73,10 @@ final class RouteTable {
     private RouteTable() {}
 
     static Rule getRule(ServiceRequestContext context) {
-        Route route = context.config().route();
+        return getRule(context.config().route());
+    }
+
+    static Rule getRule(Route route) {
         // The fallback route only reports 404 or 405.
         return route.isFallback() ? SELF_CHECKED : RULES_BY_PATTERN.getOrDefault(route.patternString(), UNLISTED);
     }
@@ -98,10 +107,10 @@ final class RouteTable {
             List<String> parameterNames) {
         if (grpcMethod != null) {
             RULES_BY_PATTERN.put(
-                    "/" + SkylineGrpc.SERVICE_NAME + "/" + grpcMethod, new Rule(scope, List.of(), isStream));
+                    "/" + SkylineGrpc.SERVICE_NAME + "/" + grpcMethod, new Rule(scope, List.of(), isStream, null));
         }
         if (httpPattern != null) {
-            RULES_BY_PATTERN.put(httpPattern, new Rule(scope, parameterNames, isStream));
+            RULES_BY_PATTERN.put(httpPattern, new Rule(scope, parameterNames, isStream, grpcMethod));
         }
     }
 }

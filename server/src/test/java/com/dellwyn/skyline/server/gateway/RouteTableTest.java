@@ -24,7 +24,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class RouteTableTest {
-    private static final List<String> OPEN_PATHS = List.of("/", "/main.js", "/healthz", "/readyz", "/reachz");
+    private static final List<String> OPEN_PATHS =
+            List.of("/", "/main.js", "/healthz", "/readyz", "/reachz", "/openapi.json");
 
     private final FakeTokens tokens = new FakeTokens();
 
