@@ -78,7 +78,8 @@ def print_threads(processes: list[Recording], window: Window) -> None:
             user, system, queued = (sum(thread[kind] for thread in threads) for kind in ("user", "system", "queued"))
             busiest = max(thread["user"] + thread["system"] for thread in threads)
             role_rows.append((role, group, user + system, system, queued, busiest))
-        rows += sorted((row for row in role_rows if row[2] >= MIN_LISTED_CORES * len(members)), key=lambda row: -row[2])
+        role_rows.sort(key=lambda row: -row[2])
+        rows.extend(row for row in role_rows if row[2] >= MIN_LISTED_CORES * len(members))
         rows.append((role, "all", sum(process.compute_rate("cpu", window) for process in members), None, None, None))
     header = ["role", "threads", "cores", "in the kernel", "waiting for a core", "busiest thread"]
     print_table("Cores by thread", header, rows)
