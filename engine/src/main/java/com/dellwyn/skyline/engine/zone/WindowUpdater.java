@@ -86,7 +86,7 @@ final class WindowUpdater {
         if (!batch.relabelledSlots.isEmpty()) {
             collectRelabelledMembers(prefix, batch.relabelledSlots);
         }
-        if (markedSlots.isEmpty() && newSlots.isEmpty()) {
+        if (markedSlots.isEmpty() && newSlots.isEmpty() && !prefix.isTooShort()) {
             if (prefix.totalCount != previousCount) {
                 completeChanges(query, prefix);
             }
