@@ -49,7 +49,10 @@ Three nodes on 4 shared vCPUs, 120 partitions, 4,000 trucks, two nodes killed an
 | Without those settlements | 52.8 s |
 | And 32 calls at a time | 17.6 s |
 
-Both later times include 2 s in which the command lets groups elect leaders.
+Both later times include 2 s in which the command lets groups elect leaders. Each is one run on a loaded host.
+
+With 300,000 trucks and one survivor it took 41.4 s. Every repair scans all partitions, and then asks each for all of its own ids on the Raft thread, so the work is partitions times trucks.
+Not tried: one scan per partition that serves all repairs, and sending an id only to the partitions that its pointers name.
 
 ## Bugs of the first version
 
