@@ -41,6 +41,7 @@ and a load balancer cuts the restore off. So confirmations carry a flag, probes 
 - Unlocking as soon as a cut shows rows beside an unlocked partition would abort a concurrent attempt, since partitions are captured at different times. A second cut decides.
 - `--only-missing` first added only values to an incomplete row, as the specification says. An independent test showed that one position which arrives before the command then loses the backup's removal and full update, so a partial update brought a removed truck back.
   Both now carry over, with times that drop no stored value.
+- `taken_at_ms` was trusted even if no leader had a confirmed clock, when it is only a lower bound. A restore then ended holds early and expired positions. Refusing such a backup would fail just when a node is down, so the summary is marked instead.
 - Only rows with a position got the backup's time, so the hold of a removed truck ended late by the time since the backup.
 - The first version of the race test drew the writer's delay from 0.01 to 10 ms on a log scale. After another change shifted the seeds, the writer won in all 30. With 0 to 30 ms both sides win, and removing the `UNLOCK` fails the test.
 

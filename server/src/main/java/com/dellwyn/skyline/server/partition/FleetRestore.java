@@ -178,6 +178,7 @@ final class FleetRestore {
                 update.getRestoredBuilder().setRestoreId(request.getOnlyMissing() ? "" : request.getRestoreId());
         // The hold of a removed truck also counts from this time.
         if (summary.hasTakenAtMs()
+                && !summary.getClockUnconfirmed()
                 && (row.hasPositionAgeMs() || update.getFixes().isEmpty())) {
             restored.setPositionAgeTimeMs(summary.getTakenAtMs());
         }

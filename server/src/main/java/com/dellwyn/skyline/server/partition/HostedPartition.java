@@ -241,9 +241,11 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     }
 
     private Capture summarizeState(PartitionState current) {
+        ClockComparison comparison = clock.compareClocks();
         return CapturedPartition.summarizeState(current).toBuilder()
                 .setAgeMs(current.getAgeMs() + ageMeter.getUnrecordedMs())
-                .setTimeMs(clock.compareClocks().getTimeMs())
+                .setTimeMs(comparison.getTimeMs())
+                .setClockConfirmed(comparison.getState() == ClockState.CONFIRMED)
                 .build();
     }
 

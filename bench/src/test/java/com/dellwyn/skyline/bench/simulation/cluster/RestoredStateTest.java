@@ -56,12 +56,7 @@ final class RestoredStateTest {
     void holdCountsTheTimeSinceTheBackup(boolean isRemoved, int delaySeconds, boolean isStillHeld) {
         BackupPage backup = recordBackup(source -> {
             source.requireApplied(createTruck("T"));
-            HoldRequest hold = HoldRequest.newBuilder()
-                    .setTruckId("T")
-                    .setHoldId("H")
-                    .setTtlSeconds(60)
-                    .build();
-            source.awaitResult(source.getFleet().holdTruck(hold, Caller.ANONYMOUS));
+            holdTruck(source);
             source.requireApplied(isRemoved ? createRemoval("T") : createPosition("T"));
         });
         runScenario(target -> {
@@ -71,6 +66,31 @@ final class RestoredStateTest {
             target.simulation.runFor(Duration.ofSeconds(5));
 
             assertThat(target.getTruck("T").getTruck().getHeld()).isEqualTo(isStillHeld);
+        });
+    }
+
+    /** One node is down, and the clock of another is two days behind. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void backupWithoutAConfirmedClockEndsNoHoldAndExpiresNoPosition(int wrongNodeId) {
+        BackupPage backup = recordBackup(source -> {
+            source.requireApplied(createTruck("T"));
+            holdTruck(source);
+            source.cluster.machines.getLast().stop(false);
+            source.cluster.getNode(wrongNodeId).process.shiftWallClock(Duration.ofDays(-2));
+            source.simulation.runFor(Duration.ofSeconds(15));
+        });
+        // The time of such a backup is a lower bound, which is early by any amount after a suspension or a restart.
+        BackupPage.Builder earlyBackup = backup.toBuilder();
+        earlyBackup
+                .getSummaryBuilder()
+                .setTakenAtMs(
+                        backup.getSummary().getTakenAtMs() - Duration.ofDays(2).toMillis());
+        runScenario(target -> {
+            target.restoreBackup(earlyBackup.build());
+            target.simulation.runFor(Duration.ofSeconds(5));
+
+            assertThat(target.getTruck("T").getTruck()).matches(truck -> truck.getHeld() && !truck.getExpired());
         });
     }
 
@@ -303,6 +323,16 @@ final class RestoredStateTest {
         cluster.shiftClocks(lead);
         cluster.requireApplied(createTruck("T"));
         cluster.shiftClocks(lead.negated());
+    }
+
+    /** Holds truck T for a minute. */
+    private static void holdTruck(ScriptedCluster cluster) {
+        HoldRequest hold = HoldRequest.newBuilder()
+                .setTruckId("T")
+                .setHoldId("H")
+                .setTtlSeconds(60)
+                .build();
+        cluster.awaitResult(cluster.getFleet().holdTruck(hold, Caller.ANONYMOUS));
     }
 
     private static boolean isExpired(ScriptedCluster cluster, String truckId) {

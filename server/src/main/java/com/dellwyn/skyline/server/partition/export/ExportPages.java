@@ -20,14 +20,17 @@ public final class ExportPages {
 
     public ExportPages(ExportCut cut) {
         captures = cut.getCaptures();
-        summary = BackupSummary.newBuilder()
+        BackupSummary.Builder builder = BackupSummary.newBuilder()
                 .addAllCut(cut.getSequences())
                 // A leader whose clock is unconfirmed reports a lower bound.
                 .setTakenAtMs(findMaximum(Capture::getTimeMs))
                 .setRowCount(cut.countTrucks() + cut.countAbsentTrucks())
                 .setTruckCount(cut.countTrucks())
-                .setNewestSentAtMs(findMaximum(Capture::getNewestSentAtMs))
-                .build();
+                .setNewestSentAtMs(findMaximum(Capture::getNewestSentAtMs));
+        if (captures.stream().noneMatch(Capture::getClockConfirmed)) {
+            builder.setClockUnconfirmed(true);
+        }
+        summary = builder.build();
     }
 
     public ExportPage buildExportPage(List<byte[]> rows) {

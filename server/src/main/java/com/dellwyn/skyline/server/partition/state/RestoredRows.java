@@ -74,6 +74,8 @@ final class RestoredRows {
             Rows.setPositionAgeMs(row, state.getAgeMs() - positionAgeMs);
         } else {
             state.createPositionExpiry(command.getPositionTtlMs()).recordArrival(row, command.getTimeMs());
+            Rows.setPositionAgeMs(
+                    row, Math.min(Rows.getPositionAgeMs(row), state.getAgeMs() - restored.getPositionAgeMs()));
         }
     }
 
