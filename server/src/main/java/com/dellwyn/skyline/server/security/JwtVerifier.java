@@ -7,9 +7,13 @@ import com.google.common.base.Utf8;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKMatcher;
+import com.nimbusds.jose.jwk.JWKSelector;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
@@ -34,8 +38,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies the signed JWTs of one issuer. A signature takes up to a millisecond, so each is checked once per set of keys,
- * and later requests check only the expiry. Thread-safe.
+ * Verifies the signed JWTs of one issuer. A signature takes up to a millisecond, so each is checked once while its key
+ * lasts, and later requests check only the expiry. Thread-safe.
  */
 public final class JwtVerifier implements TokenVerifier {
     public static final int MAX_TOKEN_LENGTH = 16 << 10;
@@ -51,7 +55,8 @@ public final class JwtVerifier implements TokenVerifier {
 
     private static final Set<JWSAlgorithm> ALGORITHMS = Set.of(JWSAlgorithm.RS256, JWSAlgorithm.ES256);
 
-    private record VerifiedToken(Caller caller, Instant expiry) {}
+    /** One of {@code possibleKeys} has signed the token. */
+    private record VerifiedToken(Caller caller, Instant expiry, List<JWK> possibleKeys) {}
 
     /** The cache is replaced with the keys, so that no token outlives the key that signed it. */
     private record KeyState(
@@ -94,13 +99,16 @@ public final class JwtVerifier implements TokenVerifier {
                         return Date.from(clock.instant());
                     }
                 });
-        state = new KeyState(
-                keys,
-                processor,
-                CacheBuilder.newBuilder()
-                        .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
-                        .<String, VerifiedToken>weigher((token, _) -> token.length())
-                        .build());
+        Cache<String, VerifiedToken> cache = CacheBuilder.newBuilder()
+                .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
+                .<String, VerifiedToken>weigher((token, _) -> token.length())
+                .build();
+        if (current != null) {
+            // Otherwise a new key would make the event loops verify the tokens of all streams within one second.
+            cache.putAll(Maps.filterValues(
+                    current.cache().asMap(), verified -> keys.getKeys().containsAll(verified.possibleKeys())));
+        }
+        state = new KeyState(keys, processor, cache);
     }
 
     @Override
@@ -113,7 +121,7 @@ public final class JwtVerifier implements TokenVerifier {
         }
         VerifiedToken verified = current.cache().getIfPresent(token);
         if (verified == null) {
-            verified = parseToken(token, current.processor());
+            verified = parseToken(token, current);
             current.cache().put(token, verified);
         }
         if (!clock.instant().isBefore(verified.expiry())) {
@@ -122,14 +130,16 @@ public final class JwtVerifier implements TokenVerifier {
         return verified.caller();
     }
 
-    private static VerifiedToken parseToken(String token, DefaultJWTProcessor<SecurityContext> processor) {
+    private static VerifiedToken parseToken(String token, KeyState state) {
         if (token.length() > MAX_TOKEN_LENGTH) {
             throw createRefusal(
                     "it has %d characters, but must have at most %d".formatted(token.length(), MAX_TOKEN_LENGTH));
         }
+        SignedJWT jwt;
         JWTClaimsSet claims;
         try {
-            claims = processor.process(SignedJWT.parse(token), null);
+            jwt = SignedJWT.parse(token);
+            claims = state.processor().process(jwt, null);
         } catch (ParseException | RuntimeException e) {
             // The parser throws an unchecked exception for a null.
             throw createRefusal("it is malformed, or has no signature");
@@ -146,7 +156,8 @@ public final class JwtVerifier implements TokenVerifier {
         Set<Scope> scopes = parseScopes(claims);
         return new VerifiedToken(
                 new Caller("jwt:" + subject, scopes, scopes.contains(Scope.CARRIER) ? parseCarrierId(claims) : ""),
-                claims.getExpirationTime().toInstant());
+                claims.getExpirationTime().toInstant(),
+                new JWKSelector(JWKMatcher.forJWSHeader(jwt.getHeader())).select(state.keys()));
     }
 
     private static String parseCarrierId(JWTClaimsSet claims) {

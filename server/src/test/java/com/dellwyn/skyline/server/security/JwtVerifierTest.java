@@ -126,6 +126,18 @@ class JwtVerifierTest {
     }
 
     @Test
+    void cachedTokenOutlastsOtherKeysButNotAReplacementOfItsOwn() throws Exception {
+        String token = signToken(createClaims());
+        Caller caller = verifier.verifyToken(token);
+
+        verifier.setKeys(new JWKSet(ecKey).toPublicJWKSet());
+        assertThat(verifier.verifyToken(token)).isSameAs(caller);
+
+        verifier.setKeys(new JWKSet(new ECKeyGenerator(Curve.P_256).keyID("ec").generate()).toPublicJWKSet());
+        assertRefused(token, "Invalid signature");
+    }
+
+    @Test
     void cachedTokenEndsWithItsKeyInTheFile(@TempDir Path directory) throws Exception {
         Path file = Files.writeString(directory.resolve("jwks.json"), "{");
         assertThatIOException()
