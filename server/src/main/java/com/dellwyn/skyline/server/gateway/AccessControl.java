@@ -29,7 +29,7 @@ final class AccessControl {
     /** A browser cannot set headers on a WebSocket, so it offers its token as a subprotocol. */
     private static final String SUBPROTOCOL_PREFIX = "bearer.";
 
-    private static final AttributeKey<Caller> CALLER = AttributeKey.valueOf(AccessControl.class, "caller");
+    static final AttributeKey<Caller> CALLER = AttributeKey.valueOf(AccessControl.class, "caller");
     private static final AttributeKey<Consumer<Status>> STREAM_END =
             AttributeKey.valueOf(AccessControl.class, "streamEnd");
     private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(1);

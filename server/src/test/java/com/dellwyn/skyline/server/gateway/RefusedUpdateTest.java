@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
 import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.BacklogReport;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
+import com.dellwyn.skyline.server.security.Caller;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import com.google.protobuf.UnknownFieldSet;
@@ -96,6 +97,7 @@ class RefusedUpdateTest {
     }
 
     private CompletableFuture<UpdateResponse> sendUpdates(List<Update> updates) {
+        context.setAttr(AccessControl.CALLER, Caller.ANONYMOUS);
         return UpdateBatch.decodeProtobuf(
                         UpdateRequest.newBuilder().addAllUpdates(updates).build())
                 .applyTo(
