@@ -33,3 +33,8 @@ Three local nodes, 12 partitions, and a Python consumer over HTTP, all on 4 shar
 | From an update's acknowledgement to the end of a waiting poll, 30 times per run | median 20, 22 and 29 ms; maximum 57, 55 and 105 ms |
 | A backlog of 200,000 changes from a restore, through a gateway that had served none | 8.6, 7.0 and 9.9 s, in 26 pages |
 | A copy through three kills with SIGKILL, 229,662 changes and 48,503 changes of partition (one run) | Equal to the export, with every truck's versions in order |
+| A backlog of 500,000 changes in 40 partitions, with the Java client, three reads in a row | 5.7, 4.0 and 3.6 s, in 58 pages |
+| One of those pages over HTTP with curl (4.6 MB), six times | 0.25 to 0.46 s |
+
+So one Java consumer catches up at 88,000 to 139,000 changes a second, and one over HTTP at about 30,000, which is below the full load. Neither was profiled.
+The JSON of a change is written by reflection, and the entries of a restore are larger than a partition's share of a page, so some are read twice.
