@@ -109,3 +109,6 @@ All nine are at the same moment, when the client leaves the third isolated gatew
 Why the share rose is not established. The phase of those entries against the isolation is the guess.
 
 No fix was tried, because epochs and two evaluators replace this mechanism. The test is expected to fail again, and runs up to 120 seeds so that its verdict does not flip with each change. It must pass once epochs have landed.
+
+The same shift made `clientsResumeInAZoneThatTheyHaveLeftWithoutATtl` pass all its seeds, although nothing had fixed its bug. It now aims at the cause, by isolating one node three times. With 2.5, 3.3, 4 and 5 s between
+the isolations, 5, 9, 10 and 0 of 10 seeds have a reset, so it uses 4 s.

@@ -23,6 +23,7 @@ final class IsolatedGatewayResumeTest {
 
     private static final Duration ISOLATION_TIME = Duration.ofSeconds(4);
     private static final Duration LONG_ISOLATION_TIME = Duration.ofSeconds(6);
+    private static final Duration RECOVERY_TIME = Duration.ofSeconds(8);
 
     @Test
     void queriesResumeAfterReconnects() {
@@ -64,14 +65,19 @@ final class IsolatedGatewayResumeTest {
         }
     }
 
-    /** Few seeds have a reset. The test ends at the first. */
+    /** Each isolation begins just after the queries have returned to their owner. Nearly all seeds have a reset. */
     @Test
     @ExpectedToFail(
             value = "a fallback's zone that is still live has the cut of returning queries, but no longer the queries",
             withExceptions = AssertionError.class)
     void clientsResumeInAZoneThatTheyHaveLeftWithoutATtl() {
-        for (long seed = 28; seed <= 120; seed++) {
-            runScenarioWithoutTtl(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
+        for (long seed = 1; seed <= SEED_COUNT; seed++) {
+            runScenarioWithoutTtl(seed, (simulation, run) -> {
+                stopUpdates(simulation, run);
+                for (int round = 0; round < 3; round++) {
+                    isolateNode(simulation, run, 1, ISOLATION_TIME, Duration.ofSeconds(4));
+                }
+            });
         }
     }
 
@@ -102,7 +108,7 @@ final class IsolatedGatewayResumeTest {
         for (long seed = 1; seed <= SEED_COUNT; seed++) {
             runScenario(seed, (simulation, run) -> {
                 for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
-                    isolateNode(simulation, run, nodeId, ISOLATION_TIME);
+                    isolateNode(simulation, run, nodeId, ISOLATION_TIME, RECOVERY_TIME);
                 }
             });
         }
@@ -139,24 +145,29 @@ final class IsolatedGatewayResumeTest {
     }
 
     private static void isolateIdleNodes(Simulation simulation, ClusterRun run, Duration duration) {
+        stopUpdates(simulation, run);
+        for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+            isolateNode(simulation, run, nodeId, duration, RECOVERY_TIME);
+        }
+    }
+
+    private static void stopUpdates(Simulation simulation, ClusterRun run) {
         run.stopLoad();
         // The zone map settles, and a load then takes longer than a reconnect, as with a real fleet.
         simulation.runFor(Duration.ofSeconds(8));
         run.cluster.network.setResponseDelay(
                 response -> response instanceof SealedBatches ? Duration.ofMillis(200) : Duration.ZERO);
-        for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
-            isolateNode(simulation, run, nodeId, duration);
-        }
     }
 
-    private static void isolateNode(Simulation simulation, ClusterRun run, int nodeId, Duration duration) {
+    private static void isolateNode(
+            Simulation simulation, ClusterRun run, int nodeId, Duration duration, Duration recoveryTime) {
         for (int peerId = nodeId % NODE_COUNT + 1; peerId != nodeId; peerId = peerId % NODE_COUNT + 1) {
             run.cluster.network.blockLink(nodeId, peerId);
             run.cluster.network.blockLink(peerId, nodeId);
         }
         simulation.runFor(duration);
         run.cluster.network.healLinks();
-        simulation.runFor(Duration.ofSeconds(8));
+        simulation.runFor(recoveryTime);
     }
 
     private static long countResetsSince(ClusterRun run, long startNs) {
