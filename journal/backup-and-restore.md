@@ -65,3 +65,14 @@ The load runs at about 100,000 rows a second through one gateway. On 4 vCPUs, 20
 - `--only-missing` brings back a truck whose removal the cluster no longer has: one that was freed by the retention, lost in a forced recovery, or expired before 0.5.0. No system can tell that truck from a lost one.
 - An unfinished restore can only be repeated with its own file. Giving it up needs a new cluster.
 - `import` cannot recognize an export of 0.1.0 or a CSV export, and applies their lines as updates.
+
+## `import` of an export with one time per truck
+
+A reviewer (a model) showed that `import` of a 0.1.0 export can now replace a late price, where 0.6.0 refused the line through `must_be_newest`. In run A the line is from an export, and its price is really older than the stored one.
+In run B a user wrote the same bytes as a full update, and the price is newer. The importer and the cluster see the same in both, and B must apply.
+
+| option | cost |
+| --- | --- |
+| Keep `must_be_newest` | A rule in every partition's log, and a refusal of run B, for the files of two old releases. The design removes it. |
+| Send every file of that exact form to `restore` | Refuses run B on every cluster that has trucks, also without a conflict. Taking users' files for exports was a bug before. |
+| Apply the update rules, and let the operator choose `restore` (chosen) | Run A needs the right command. The manual and the changelog say so. |
