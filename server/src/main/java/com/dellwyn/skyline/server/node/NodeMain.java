@@ -51,6 +51,7 @@ public final class NodeMain {
         };
         Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
         Signals.installHandlers();
+        CpuFeatures.warnIfSlow();
         CompilerThrottle.INSTANCE.startIfSupported();
         node.run();
     }
