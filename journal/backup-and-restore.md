@@ -62,7 +62,7 @@ The load runs at about 100,000 rows a second through one gateway. On 4 vCPUs, 20
 
 ## What remains
 
-- `--only-missing` brings back a truck whose removal the cluster no longer has: one that was freed by the retention, lost in a forced recovery, or expired before 0.5.0. No system can tell that truck from a lost one.
+- `--only-missing` brings back a truck whose removal left no trace: one that was lost in a forced recovery, or expired before 0.4.0. This entry first said that no system could tell any freed truck from a lost one. That was wrong: 0.6.0 kept the newest time of the removals that 0.5.0 had evicted and refused older lines, and the first upgrade to format 7 dropped that bound with its test. A review found it. The bound is kept again, and now also covers the rows that a retention frees, and travels in backups. `docs/dev/backup.md` has the proof for what remains.
 - An unfinished restore can only be repeated with its own file. Giving it up needs a new cluster.
 - `import` cannot recognize an export of 0.1.0 or a CSV export, and applies their lines as updates.
 

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.cli.backup.Restorer;
 import com.dellwyn.skyline.cli.output.ProgressBar;
 import com.dellwyn.skyline.cli.transfer.InputFile;
 import com.dellwyn.skyline.client.SkylineClient;
+import io.grpc.Status;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -35,8 +36,18 @@ final class RestoreCommand extends ClientCommand {
         }
         String counts = onlyMissing
                 ? "%,d rows added or completed, %,d unchanged,"
-                        .formatted(result.changedRowCount(), result.rowCount() - result.changedRowCount())
+                        .formatted(
+                                result.changedRowCount(),
+                                result.rowCount() - result.changedRowCount() - result.refusedRowCount())
                 : "%,d rows restored".formatted(result.rowCount());
         out.printf("%s in %.1f s.%n", counts, (System.nanoTime() - startNanos) / 1e9);
+        if (result.refusedRowCount() > 0) {
+            out.flush();
+            throw Status.FAILED_PRECONDITION
+                    .withDescription(
+                            "%,d rows were refused: they are no newer than the removed trucks that the cluster has freed, so their trucks may have been removed since; send those that you still need as updates"
+                                    .formatted(result.refusedRowCount()))
+                    .asRuntimeException();
+        }
     }
 }

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.api.RestoreRequest;
 import com.dellwyn.skyline.api.RestoreResponse;
 import com.dellwyn.skyline.api.TruckRow;
 import com.dellwyn.skyline.cli.output.ProgressBar;
+import com.dellwyn.skyline.cli.output.Terminal;
 import com.dellwyn.skyline.cli.transfer.ExportReader;
 import com.dellwyn.skyline.cli.transfer.InputFile;
 import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
@@ -13,6 +14,7 @@ import io.grpc.StatusRuntimeException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -20,17 +22,18 @@ import java.util.stream.Gatherers;
 /** Restores one file: verifies all of it, and only then sends the first request. */
 public final class Restorer {
     /** With {@code onlyMissing}, {@code changedRowCount} lacks the rows of requests that were applied and then retried. */
-    public record Result(long rowCount, long changedRowCount) {}
+    public record Result(long rowCount, long changedRowCount, long refusedRowCount) {}
 
     /** Their rows stay below the updates that a gateway admits in any case. */
     private static final int CONCURRENT_REQUEST_COUNT = 24;
 
-    private record PageResult(int rowCount, long changedRowCount, boolean isFinished) {}
+    private record PageResult(int rowCount, long changedRowCount, List<String> refusedTruckIds, boolean isFinished) {}
 
     private final Function<RestoreRequest, RestoreResponse> cluster;
     private final ProgressBar progress;
     private long sentRowCount;
     private long changedRowCount;
+    private long refusedRowCount;
 
     /** {@code cluster} sends a request, and retries it until its timeout. */
     public Restorer(Function<RestoreRequest, RestoreResponse> cluster, ProgressBar progress) {
@@ -56,7 +59,7 @@ public final class Restorer {
                     .setBegin(RestoreRequest.Begin.getDefaultInstance())
                     .build());
             if (response.getFinished()) {
-                return new Result(summary.getRowCount(), summary.getRowCount());
+                return new Result(summary.getRowCount(), summary.getRowCount(), 0);
             }
             try {
                 spool.readPages()
@@ -76,7 +79,8 @@ public final class Restorer {
                                         onlyMissing ? "" : "; until then the cluster serves nothing else"))
                         .asRuntimeException();
             }
-            return new Result(summary.getRowCount(), onlyMissing ? changedRowCount : summary.getRowCount());
+            return new Result(
+                    summary.getRowCount(), onlyMissing ? changedRowCount : summary.getRowCount(), refusedRowCount);
         }
     }
 
@@ -120,7 +124,11 @@ public final class Restorer {
             RestoreRequest.Rows rows = RestoreRequest.Rows.parseFrom(page);
             RestoreResponse response =
                     cluster.apply(request.toBuilder().setRows(rows).build());
-            return new PageResult(rows.getRowsCount(), response.getChangedRowCount(), response.getFinished());
+            return new PageResult(
+                    rows.getRowsCount(),
+                    response.getChangedRowCount(),
+                    response.getRefusedTruckIdsList(),
+                    response.getFinished());
         } catch (InvalidProtocolBufferException e) {
             throw new UncheckedIOException(e);
         }
@@ -129,6 +137,8 @@ public final class Restorer {
     private void countPage(PageResult page, BackupSummary summary) {
         sentRowCount += page.rowCount();
         changedRowCount += page.changedRowCount();
+        refusedRowCount += page.refusedTruckIds().size();
+        page.refusedTruckIds().forEach(truckId -> progress.printMessage("Refused: " + Terminal.escapeText(truckId)));
         progress.showProgress((double) sentRowCount / summary.getRowCount(), sentRowCount, "rows restored");
     }
 }

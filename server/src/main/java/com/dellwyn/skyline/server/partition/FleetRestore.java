@@ -156,7 +156,9 @@ final class FleetRestore {
                         runtime, router.applyUpdates(trucks.build(), updates::get), TIMEOUT)
                 .getResultsList();
         for (UpdateResult result : results) {
-            if (result.hasError()) {
+            if (result.getError().getMessage().equals(RestoreGate.ROW_TOO_OLD.getDescription())) {
+                response.addRefusedTruckIds(result.getTruckId());
+            } else if (result.hasError()) {
                 // A concurrent attempt may have loaded these rows, and finished.
                 boolean isRefused = result.getError().getMessage().equals(RestoreGate.RESTORING.getDescription());
                 if (isRefused && !request.getOnlyMissing() && isCountConfirmed(captureCut())) {
@@ -218,6 +220,10 @@ final class FleetRestore {
                             .setEmptySequence(cut.getCaptures().get(partition).getSequence());
                     if (summary.hasTakenAtMs()) {
                         step.setWriterWatermarkMs(summary.getNewestSentAtMs());
+                    }
+                    // The cluster that a restore only fills has its own history, and the bound would refuse these rows.
+                    if (summary.hasForgottenTimeMs() && !request.getOnlyMissing()) {
+                        step.setForgottenTimeMs(summary.getForgottenTimeMs());
                     }
                     StepRequest message = StepRequest.newBuilder()
                             .setPartition(partition)

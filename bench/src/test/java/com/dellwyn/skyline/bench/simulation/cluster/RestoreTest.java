@@ -22,6 +22,7 @@ import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
@@ -167,6 +168,33 @@ final class RestoreTest {
             simulation.runFor(Duration.ofMinutes(6));
 
             assertThat(target.sendRequests(List.of(requests.getLast()))).isEqualTo(Status.OK);
+        });
+    }
+
+    @Test
+    void olderBackupReturnsNoFreedTruckAlsoInAClusterThatWasRestoredSince() {
+        Update.Builder truck =
+                Update.newBuilder().setPricePerMile(2).setRating(4).setHoursLeft(8);
+        truck.addFixesBuilder().setLat(40).setLon(-90);
+        BackupPage older = ScriptedCluster.recordBackup(source -> source.requireApplied(
+                truck.clone().setTruckId("removed").setObservedAtMs(5),
+                truck.clone().setTruckId("lost").setObservedAtMs(20)));
+        List<BackupPage> newer = new ArrayList<>();
+        SeedRunner.runSeed(3, simulation -> {
+            ScriptedCluster source = new ScriptedCluster(simulation, policy -> policy.setTombstoneRetentionSeconds(1));
+            source.requireApplied(
+                    Update.newBuilder().setTruckId("removed").setRemove(true).setObservedAtMs(10));
+            simulation.runFor(Duration.ofSeconds(10));
+            newer.add(source.takeBackup());
+        });
+        assertThat(newer.getFirst().getRowsList()).isEmpty();
+
+        ScriptedCluster.runScenario(target -> {
+            target.restoreBackup(newer.getFirst());
+            target.restoreMissing(older);
+
+            assertThat(target.getReadCode("removed")).isEqualTo(Status.Code.NOT_FOUND);
+            assertThat(target.getReadCode("lost")).isEqualTo(Status.Code.OK);
         });
     }
 

@@ -19,6 +19,10 @@ public final class RestoreGate {
     public static final Status RESTORING = Status.UNAVAILABLE.withDescription(
             "the cluster serves no request until its restore has finished; if the restore was interrupted, repeat it");
 
+    /** The result of a row that must not fill a running cluster. */
+    public static final Status ROW_TOO_OLD = Status.FAILED_PRECONDITION.withDescription(
+            "the row is no newer than the rows that the cluster has freed, so its truck may have been removed since");
+
     private volatile RestoreState state = RestoreState.getDefaultInstance();
 
     public static boolean isLocked(RestoreState state) {

@@ -61,6 +61,7 @@ public final class CapturedPartition {
                 .setTruckCount(trucks.getTruckCount())
                 .setAbsentTruckCount(trucks.getRowCount() - trucks.getTruckCount())
                 .setNewestSentAtMs(state.getNewestSendTimeMs())
+                .setForgottenTimeMs(state.getDirectory().getForgottenTimeMs())
                 .setRestore(state.getRestoreGate().getState());
         for (Handoff handoff : state.getHandoffs().listOutgoing()) {
             int truckCount = (int) handoff.getTruckIdsList().stream()

@@ -27,6 +27,11 @@ public final class ExportPages {
                 .setRowCount(cut.countTrucks() + cut.countAbsentTrucks())
                 .setTruckCount(cut.countTrucks())
                 .setNewestSentAtMs(findMaximum(Capture::getNewestSentAtMs));
+        captures.stream()
+                .mapToLong(Capture::getForgottenTimeMs)
+                .filter(timeMs -> timeMs != Rows.NEVER_MS)
+                .max()
+                .ifPresent(builder::setForgottenTimeMs);
         if (captures.stream().noneMatch(Capture::getClockConfirmed)) {
             builder.setClockUnconfirmed(true);
         }

@@ -61,6 +61,7 @@ public final class HandoffProtocol {
                                 .setFreezeSequence(outgoing.getFreezeSequence())
                                 .setSourceAgeMs(state.getAgeMs())
                                 .setMinVersion(state.getMinVersion())
+                                .setForgottenTimeMs(state.getDirectory().getForgottenTimeMs())
                                 .addAllEndedHolds(state.getHolds().copyEndedIds(outgoing.getTruckIdsList()))
                                 .addAllWriters(
                                         state.getWriters().copyForTrucks(outgoing.getTruckIdsList(), state.getAgeMs()))

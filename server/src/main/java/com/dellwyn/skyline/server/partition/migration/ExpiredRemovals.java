@@ -167,6 +167,8 @@ final class ExpiredRemovals {
             directory.storeRemoval(removal.getTruckId(), removal.getTimeMs(), ageMs);
             remainingMsByHash.remove(TruckIds.computeHash(removal.getTruckId()));
         }
+        // A backup cannot list those either.
+        directory.raiseForgottenTime(remainingMsByHash.values().longStream().reduce(evictedMs, Math::max));
         return remainingMsByHash;
     }
 

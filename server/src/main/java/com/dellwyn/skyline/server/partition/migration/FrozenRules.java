@@ -47,7 +47,12 @@ final class FrozenRules implements FormatRules {
 
     private FormatRules upgradeState() {
         RowTable trucks = state.getTrucks();
-        trucks.modifyRows(row -> LegacyRows.upgradeRow(row, formatOneAgeMs));
+        trucks.modifyRows(row -> {
+            if (Rows.hasFlag(row, LegacyRows.EVICTION_FENCE_FLAG)) {
+                state.getDirectory().raiseForgottenTime(LegacyRows.getBackupFenceMs(row));
+            }
+            LegacyRows.upgradeRow(row, formatOneAgeMs);
+        });
         // No row has its send time yet, so every attempt that may have been executed is refused from now on.
         state.getWriters().raiseWatermark(state.getNewestSendTimeMs());
         HashedRemovals removals =

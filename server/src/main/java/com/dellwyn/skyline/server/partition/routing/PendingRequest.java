@@ -5,6 +5,7 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.model.Statuses;
+import com.dellwyn.skyline.server.partition.backup.RestoreGate;
 import com.dellwyn.skyline.server.partition.state.ClockRules;
 import com.dellwyn.skyline.server.partition.state.Field;
 import com.dellwyn.skyline.server.proto.partition.Absence;
@@ -114,6 +115,7 @@ final class PendingRequest {
                         HoldRequests.describeRefusal(
                                 batch.getHoldRefusalsOrThrow(outcomeIndex), truckIds[index], update.getHold()));
             case OTHER_CARRIER -> setError(index, CarrierUpdates.describeRefusal(update));
+            case BACKUP_TOO_OLD -> setError(index, RestoreGate.ROW_TOO_OLD);
             case NO_MEMORY -> setError(index, NO_MEMORY);
             case FORGOTTEN -> setError(index, FORGOTTEN);
             case SEND_TIME_REFUSED ->

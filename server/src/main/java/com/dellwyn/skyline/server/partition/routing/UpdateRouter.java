@@ -346,6 +346,7 @@ public final class UpdateRouter implements AutoCloseable {
                     || outcome == Outcome.SUPERSEDED
                     || outcome == Outcome.FORGOTTEN
                     || outcome == Outcome.HOLD_REFUSED
+                    || outcome == Outcome.BACKUP_TOO_OLD
                     || outcome == Outcome.OTHER_CARRIER
                     || outcome == Outcome.TIME_AHEAD
                     || outcome == Outcome.CLOCK_UNCONFIRMED

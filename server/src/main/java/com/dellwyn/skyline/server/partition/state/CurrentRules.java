@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.FencePeer;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
+import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.dellwyn.skyline.server.proto.partition.UpdateId;
 import com.google.protobuf.ByteString;
@@ -66,6 +67,9 @@ public final class CurrentRules implements FormatRules {
         command = entry;
         highestClockMs = Math.max(highestClockMs, entry.getTimeMs());
         state.raiseMinVersion(entry.getAdopt().getMinVersion());
+        if (entry.getAdopt().hasForgottenTimeMs()) {
+            state.getDirectory().raiseForgottenTime(entry.getAdopt().getForgottenTimeMs());
+        }
         FencePeer fence = entry.getFencePeer();
         if (fence.getRepairSequence() > state.getRestarts().getFencedSequence(fence.getPeer())) {
             // Every partition commits this fence, and may own a truck that the lost entries had updated.
@@ -77,10 +81,16 @@ public final class CurrentRules implements FormatRules {
     @Override
     public void addToGrant(ByteString id, Grant.Builder grant) {
         hashedRemovals.addToGrant(id, grant);
+        if (state.getDirectory().getForgottenTimeMs() != Rows.NEVER_MS) {
+            grant.setForgottenTimeMs(state.getDirectory().getForgottenTimeMs());
+        }
     }
 
     @Override
     public byte[] createFirstRow(ByteString id, Grant grant) {
+        if (grant.hasForgottenTimeMs()) {
+            state.getDirectory().raiseForgottenTime(grant.getForgottenTimeMs());
+        }
         return createGrantedRow(id, grant, state.getAgeMs());
     }
 
@@ -130,7 +140,9 @@ public final class CurrentRules implements FormatRules {
     @Override
     public RowChange decideUpdate(byte[] row, boolean isFirstRow, FieldUpdate update, boolean isRepeated) {
         if (update.hasRestored()) {
-            return new RowChange(RestoredRows.restoreRow(row, isFirstRow, update, command, state), null);
+            return RestoredRows.mayUndoForgottenChange(row, isFirstRow, update, state)
+                    ? new RowChange(row, Outcome.BACKUP_TOO_OLD)
+                    : new RowChange(RestoredRows.restoreRow(row, isFirstRow, update, command, state), null);
         }
         return new RowChange(isRepeated ? row : applyUpdate(row, update), null);
     }
@@ -155,6 +167,7 @@ public final class CurrentRules implements FormatRules {
                 .isDue(row)) {
             return row;
         }
+        state.getDirectory().raiseForgottenTime(Rows.getNewestTimeMs(row));
         state.getDirectory()
                 .raiseWriterWatermark(
                         Math.max(Rows.getSendTimeMs(row), state.getWriters().getWatermarkMs()));

@@ -32,6 +32,7 @@ public final class Directory {
     private long versionFloor;
     private long expirySequence;
     private long writerWatermarkMs;
+    private long forgottenTimeMs = Rows.NEVER_MS;
 
     Directory(int partition, RowTable trucks, RowTable pointers) {
         this.partition = partition;
@@ -178,6 +179,18 @@ public final class Directory {
         pointers.removeRow(id);
     }
 
+    /**
+     * Returns a bound on the times of the freed rows of this directory, and of the earlier rows of this partition's trucks, or
+     * {@link Rows#NEVER_MS}. A backup's row that is no newer may be outdated. Grants, adoptions and backups carry it on.
+     */
+    public long getForgottenTimeMs() {
+        return forgottenTimeMs;
+    }
+
+    public void raiseForgottenTime(long timeMs) {
+        forgottenTimeMs = Math.max(forgottenTimeMs, timeMs);
+    }
+
     long getWriterWatermarkMs() {
         return writerWatermarkMs;
     }
@@ -194,6 +207,9 @@ public final class Directory {
                 .setExpirySequence(expirySequence)
                 .setWriterWatermarkMs(writerWatermarkMs)
                 .putAllGrantFences(grantFences);
+        if (forgottenTimeMs != Rows.NEVER_MS) {
+            header.getDirectoryBuilder().setForgottenTimeMs(forgottenTimeMs);
+        }
     }
 
     void restoreFrom(SnapshotHeader header) {
@@ -202,6 +218,7 @@ public final class Directory {
         versionFloor = state.getVersionFloor();
         expirySequence = state.getExpirySequence();
         writerWatermarkMs = state.getWriterWatermarkMs();
+        forgottenTimeMs = state.hasForgottenTimeMs() ? state.getForgottenTimeMs() : Rows.NEVER_MS;
         grantFences.putAll(state.getGrantFencesMap());
     }
 

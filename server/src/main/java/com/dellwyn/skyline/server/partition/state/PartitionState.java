@@ -286,6 +286,9 @@ public final class PartitionState {
             effects.refusal = "partition %d refuses the step %s of a restore".formatted(partition, step.getKind());
         } else if (step.getKind() != RestoreStep.Kind.UNLOCK) {
             writers.raiseWatermark(step.hasWriterWatermarkMs() ? step.getWriterWatermarkMs() : command.getTimeMs());
+            if (step.hasForgottenTimeMs()) {
+                directory.raiseForgottenTime(step.getForgottenTimeMs());
+            }
             if (step.getKind() != RestoreStep.Kind.PREPARE) {
                 raiseMinVersion(RestoredRows.computeUnusedVersion(command));
             }

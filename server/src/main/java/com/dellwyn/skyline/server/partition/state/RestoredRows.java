@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.proto.partition.HoldCommand;
 import com.dellwyn.skyline.server.proto.partition.RestoredRow;
 import com.dellwyn.skyline.server.proto.partition.StoredHold;
 import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
+import com.google.common.primitives.Longs;
 
 /** Stores the rows of a backup. It adds only what a partition lacks, and compares no time with a stored one. */
 final class RestoredRows {
@@ -18,6 +19,16 @@ final class RestoredRows {
 
     static long computeUnusedVersion(Command command) {
         return command.getTimeMs() * VERSIONS_PER_MS;
+    }
+
+    /** Returns whether {@code update} would fill a running cluster with values that a freed row may have removed or replaced. */
+    static boolean mayUndoForgottenChange(byte[] row, boolean isFirstRow, FieldUpdate update, PartitionState state) {
+        return update.getRestored().getRestoreId().isEmpty()
+                && !update.getRemove()
+                && (isFirstRow || isIncomplete(row))
+                && (UpdateRules.getFieldMask(update) & ~Rows.getFieldMask(row)) != 0
+                && Longs.max(UpdateRules.getAllTimesMs(update))
+                        <= state.getDirectory().getForgottenTimeMs();
     }
 
     /** Returns the row after {@code update}, which is {@code row} itself if nothing changes. */
