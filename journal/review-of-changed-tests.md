@@ -97,3 +97,57 @@ Another model read 14 of the test files that had lost lines since 0.2.0. It foun
 | The clients of `SingleEventScenario` check reachability, so they can leave a gateway earlier than in 0.2.0. | They may also return to it, which [is harder](k26-weakened-tests.md). Neither form implies the other, so `StrictScenarioTest.boundsHoldForClientsWithoutReachabilityChecks` restores the old one with the same bounds. It passed 8 seeds of each of three faults, and runs 2. |
 | `ClusterNode` waits for zones before it is ready, and its calls to itself skip the peer guard. | Both follow the real node. The later readiness shortens the intervals of `freshness`, but `rejoin_freshness` does not depend on it. |
 | `GoldenClusterTest` expects `applied: false` for an old removal of a truck of 0.1.0. | Intended. The removal had only dropped the time of an empty equipment, which changes no value. The truck is checked as before. |
+
+## 0.7.0
+
+The reviewer is a model that wrote none of these changes. It compared 02ecdbc1 with ec281c4c by reading, and ran no test class. It ran only the two experiments that are named below.
+
+### Open points
+
+1. **`import` of an export of 0.1.0, or a CSV export of 0.2.0, can undo a later update.** `BackupIT.oldExportUndoesAnUpdateOnlyIfItIsStatedToBeNone` has no successor. On a real node, a truck had a position a minute ahead and a current price of 9.
+   A line of 0.1.0 with the position's time and the price 2 was then imported. 0.6.0 refuses it, exits with 1 and keeps 9. 0.7.0 exits with 0 and stores 2. A user's own update can have the same bytes, but a refusal was possible. The changelog says to use `restore`; no user page names the effect.
+2. **`restore --only-missing` returns a truck whose removal 0.5.0 evicted** (read, not run). In the upgraded cluster, 0.6.0 refused such a line by the bound `evicted_removal_ms`, which format 7 no longer uses.
+   `OldBackupTest.backupFromBeforeARemovalThatFormatFiveEvictedIsRefused` passed, and has no successor. So "no system can tell" in [the journal](backup-and-restore.md#what-remains) is too strong: the truck could not be identified, but it could be refused. The manual names expired removals, and not evicted ones.
+3. **The limits of `--only-missing` have no proof and no test,** and are not in the failure model. The manual says that a removed truck can return. It does not say that an incomplete truck which 0.6.0 deleted, or which a retention freed, gets its replaced values back.
+4. **A truncated JSON Lines export of 0.7.0 restores with a note and no error.** 0.6.0 failed on it. This affects backup jobs that skip step 4 of the upgrade.
+5. **With one wrong clock and one node down, an update with a current time can get `UNAVAILABLE`.** The data model says so. The changelog and the failure model name only updates without a time.
+
+### The 11 rows
+
+| row of 0.6.0 | test now | as strict? |
+| --- | --- | --- |
+| 1. Founders without disks | `FoundingTest.foundersOnNewMachinesWaitForAFormerMember` | Yes. It passes with the same faults and seeds. Readiness now needs `recover`, and the fleet is checked before that too. |
+| 2. An image of a sole node | `FoundingTest.clusterOfOneNodeDoesNotGrow`, `machineImageOfTheOnlyHostWaitsForLaterMembers`, `SingleNodeUpgradeTest` | Yes. The growth is gone. An image of an earlier release serves only after a confirmation. |
+| 3. Removals that a backup lacks | `RestoredStateTest.olderBackupRestoresNoRemovedTruckInAClusterThatWasRestoredSince` | For `restore`, which refuses. Not for `--only-missing`: points 2 and 3. |
+| 4. A deleted incomplete truck | `TombstoneTest.incompleteTruckKeepsItsValuesAndTheirTimesForYears`, `RestoredStateTest.oldBackupRestoresNoReplacedValueOfAnIncompleteTruck` | Yes, except for rows from before the upgrade or past a retention: point 3. |
+| 5. A backup loses to wrong times | `RestoredStateTest.backupFromAfterTheCorrectionOfAClockNeverLosesToWrongTimes` | Yes. The copy of the disks is refused, and a new cluster gets the values. The case of two wrong clocks has no test of a restore, which compares no times. |
+| 6. A backup from a clock that was ahead | `RestoredStateTest.backupFromAClockThatWasAheadUndoesAndBlocksNoUpdate` | Yes, in both modes. `import` of a CSV export still merges by times, but that was never a backup. |
+| 7. Fewer than three clocks | `ClockAgreementTest.twoClocksThatDisagreeRefuseOnlyTheUpdatesThatNeedThem` | Yes for two clocks. The only clock moved to the failure model, and [its proof](../docs/dev/clocks.md#what-no-system-can-decide) holds. `WrongClockTest` asserts the recovery. |
+| 8. A clock that stood still | `ClusterTimeTest.clockThatStandsStillInASuspensionWhileANodeIsDownHasNoEffect` | No wrong time is assigned. The old assertion, that a current time applies, now also accepts `UNAVAILABLE`. The proof is written. |
+| 9. Clients of 0.3.0 | `NumberedUpdateTest.attemptWithoutASendTimeNeverApplies`, `FleetClientTest` | Yes. The attempt is refused and takes no memory. |
+| 10. Stray quotes | The two cases of `DamagedFileTest` | Yes. They pass unchanged. |
+| 11. Foreign cursors and files | `RestartsTest.earlierCursorOfAnotherLogOfTheFirstReleaseIsRefused`, `ClusterLabelsTest` | Yes. A file that was copied in before the upgrade is in the failure model, and [its proof](../docs/dev/unlabelled-files.md) holds. |
+
+### Changed tests
+
+| change | as strict? |
+| --- | --- |
+| `IsolatedGatewayResumeTest.clientsThatLeaveAnIsolatedGatewayResume` | **No,** it is an expected failure again, and would not notice if every seed had a reset. But the product is no worse: in the new seeds 121 to 420, 0.6.0 has resets in 21 and ec281c4c in 19. A limit on that share would restore the guard. |
+| `IsolatedGatewayResumeTest.clientsResumeInAZoneThatTheyHaveLeftWithoutATtl` | Yes. Its seeds and timing changed so that it reaches its open bug again. It was an expected failure before. |
+| `ClusterTimeTest` | Yes for wrong times, and **no for availability.** Five passing tests with two clocks that disagree expected an update to apply, and now expect or accept `UNAVAILABLE`. That is the design; see point 5. Their faults, delays and seeds are the same. |
+| `ClockAgreementTest` | New in this release. One case now sends a time, because the rule that it asserted was a bug. No test has an update without a time after an election with slow samples. |
+| `WrongClockTest`, `OldBackupTest`, `BackupOrderTest`, `RestoredCopyTest`, `ExportRestoreTest`, `BackupIT` | The merge is gone. `RestoreTest`, `RestoredStateTest` and `RestorerTest` replace them, except for points 1, 2 and 4. A newer backup no longer repairs old values in a running cluster, as the manual says. |
+| `FoundingTest`, `ControlRestoreTest` | Yes for data. Cases that healed by themselves now call `recover`, which the changelog lists. Two cases lose more files than before. With empty control disks, `runScenario` no longer raises the version above the old one. |
+| `DoubleFailureTest` | Yes. Writes must resume 5 s after `recover`, which may take 30 s, instead of 15 s after a restart. The checker now reads the earlier feed as a replica does, and `LossyRecoveryScenario` asserts the refusal that users get. |
+| `RestoreTest`, the delay of the racing writer | Stricter. It is new in this release, keeps 30 seeds, and requires both outcomes. |
+| `ChangeFeedTest` | A replay may write 40 entries instead of 25, still exactly, because a failed sync requires the rewrite. The test of the deleted directory passes and is stricter. |
+| `VectorsIT` | Yes. All times move by one offset and stay in the past. The vectors' own times would expire on arrival, which the changelog lists. |
+| `DamagedFileTest`, `TransferFuzzTest` | Yes. Valid cells with line breaks need the option. The fuzz tests now always pass it, so they do not cover the default. |
+| `PublicPortGuardTest` | It pipelines 128 requests at a time instead of 1,000, after a listed break. Its limit on open requests is stricter. |
+| `NumberedUpdateTest`, `RestartsTest`, `NewAddressTest`, `ReturningNodeTest`, `LossyRecoveryTest`, `LostHandoffTest`, `RestartIT`, `HandoffTest`, `FleetSimulationTest`, `GoldenClusterTest` | Yes. They follow `init`, `recover` and the retention, or have more cases. |
+
+Apart from these rows, no limit, timing, workload or seed of a fault test was found eased.
+
+**Not read:** the server's code, apart from a few lines of `import` and the migration; the sources of the JavaScript and Python clients; `ClusterNode`, `SimulatedFleet`, `FakeFleet`, `ModelTruck`, `HttpApiTest`, `NodeConfigTest`, and most files that lost under 5 lines.
+Only the test names or the removed lines were read of `BackupOrderTest`, `RestoredCopyTest`, `ExportRestoreTest`, `SoleMemberFenceTest`, `RestoredFounderTest`, `RestorerTest`, `InitTest`, `RecoverCommandTest`, `SingleNodeUpgradeTest`, `ClusterLabelsTest`, `BackupIT`, `CommandsIT`,
+`FormatMigrationTest`, `WorkloadTest`, the access tests and the console's tests. Whether `RecoverCommandTest` covers the four deleted cases of `RejoinGateTest` was not checked.
