@@ -102,7 +102,7 @@ Another model read 14 of the test files that had lost lines since 0.2.0. It foun
 
 The reviewer is a model that wrote none of these changes. It compared 02ecdbc1 with ec281c4c by reading, and ran no test class. It ran only the two experiments that are named below.
 
-### Open points
+### Findings at ec281c4c
 
 1. **`import` of an export of 0.1.0, or a CSV export of 0.2.0, can undo a later update.** `BackupIT.oldExportUndoesAnUpdateOnlyIfItIsStatedToBeNone` has no successor. On a real node, a truck had a position a minute ahead and a current price of 9.
    A line of 0.1.0 with the position's time and the price 2 was then imported. 0.6.0 refuses it, exits with 1 and keeps 9. 0.7.0 exits with 0 and stores 2. A user's own update can have the same bytes, but a refusal was possible. The changelog says to use `restore`; no user page names the effect.
@@ -111,6 +111,14 @@ The reviewer is a model that wrote none of these changes. It compared 02ecdbc1 w
 3. **The limits of `--only-missing` have no proof and no test,** and are not in the failure model. The manual says that a removed truck can return. It does not say that an incomplete truck which 0.6.0 deleted, or which a retention freed, gets its replaced values back.
 4. **A truncated JSON Lines export of 0.7.0 restores with a note and no error.** 0.6.0 failed on it. This affects backup jobs that skip step 4 of the upgrade.
 5. **With one wrong clock and one node down, an update with a current time can get `UNAVAILABLE`.** The data model says so. The changelog and the failure model name only updates without a time.
+
+### Changes after these findings
+
+The reviewer read both commits, and ran neither.
+
+- 028772d8 closes points 2 and 3. The bound is kept and covers a retention too. `ForgottenRemovalTest` replaces the deleted test as strictly. What left no trace is in the failure model, and [its proof](../docs/dev/backup.md#removals-without-a-trace) holds. No test covers the command's list of refused trucks and its exit code.
+- f1597b08 describes point 1 in the manual, with a proof in the journal. The behaviour is unchanged, and neither the failure model nor the README lists it.
+- Points 4 and 5 remain.
 
 ### The 11 rows
 
