@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +57,19 @@ final class IsolatedGatewayResumeTest {
         for (long seed = 1; seed <= 120; seed++) {
             runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
         }
+    }
+
+    /** About 7% of the seeds have a reset. Without the rules for reconnected zones and standbys, a third have. */
+    @Test
+    void mostIdleIsolationsResetNoQuery() {
+        long failedSeedCount = LongStream.rangeClosed(1, 24)
+                .parallel()
+                .filter(seed -> countScenarioResets(
+                                seed, _ -> {}, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME))
+                        > 0)
+                .count();
+
+        assertThat(failedSeedCount).isLessThanOrEqualTo(5);
     }
 
     @Test
@@ -129,6 +143,11 @@ final class IsolatedGatewayResumeTest {
 
     /** Subscribes on every gateway, and asserts that {@code faults} reset no query. */
     private static void runScenario(long seed, Consumer<ClusterRun> setup, BiConsumer<Simulation, ClusterRun> faults) {
+        assertThat(countScenarioResets(seed, setup, faults)).as("seed %d", seed).isZero();
+    }
+
+    private static long countScenarioResets(
+            long seed, Consumer<ClusterRun> setup, BiConsumer<Simulation, ClusterRun> faults) {
         try (Simulation simulation = new Simulation(seed)) {
             ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(NODE_COUNT), new Violations());
             setup.accept(run);
@@ -140,7 +159,7 @@ final class IsolatedGatewayResumeTest {
 
             faults.accept(simulation, run);
 
-            assertThat(countResetsSince(run, startNs)).as("seed %d", seed).isZero();
+            return countResetsSince(run, startNs);
         }
     }
 
