@@ -58,3 +58,4 @@ Not tried: one scan per partition that serves all repairs, and sending an id onl
 
 - A paused replica had no local report in its new gate, so the first answer after the pause stopped it.
 - A new leader counted as serving before it had committed the entry that begins its repair, so the command could end early.
+- Found by an independent tester, a model: the command knew only the addresses in `seeds` and in the named nodes' views. With control on a disk from before the hosts had joined, it could not reach them, and without them it recovered an empty fleet although they were running. Each node now also reports its recent callers.

@@ -11,6 +11,7 @@ import com.dellwyn.skyline.server.proto.RecoveryStatusRequest;
 import com.dellwyn.skyline.server.proto.StorageFailures;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class ClusterRecoverer {
 
     private final SortedSet<Integer> namedIds;
     private final Map<Integer, String> addressesByNode;
+    private final Set<Integer> configuredIds;
     private final PeerChannels channels;
     private final NodeRuntime runtime;
     private final Consumer<String> output;
@@ -57,7 +59,7 @@ public final class ClusterRecoverer {
     private boolean isCommitted;
 
     /**
-     * @param addressesByNode the addresses that {@code channels} dial. Those in the nodes' views are added to it.
+     * @param addressesByNode the addresses that {@code channels} dial. Those that the nodes know are added to it.
      * @param output receives the lines that say what the recovery does and may lose
      */
     public ClusterRecoverer(
@@ -68,6 +70,7 @@ public final class ClusterRecoverer {
             Consumer<String> output) {
         this.namedIds = namedIds;
         this.addressesByNode = addressesByNode;
+        configuredIds = Set.copyOf(addressesByNode.keySet());
         this.channels = channels;
         this.runtime = runtime;
         this.output = output;
@@ -86,7 +89,13 @@ public final class ClusterRecoverer {
         NavigableMap<Integer, RecoveryStatus> statuses = fetchStatuses(calls, survivorIds, CALL_TIMEOUT);
         Optional<String> blockingReason = findBlockingReason(calls, statuses);
         if (blockingReason.isPresent()) {
-            return blockingReason;
+            return namedIds.stream()
+                    .filter(nodeId -> !addressesByNode.containsKey(nodeId))
+                    .map(
+                            "Node %d has no known address. Start it, or add it to seeds in the file of --config."
+                                    ::formatted)
+                    .findFirst()
+                    .or(() -> blockingReason);
         }
         if (isCommitted) {
             return describeProgress(statuses);
@@ -168,11 +177,11 @@ public final class ClusterRecoverer {
         }
     }
 
-    /** Returns whether there are any. Throws if a node that is not named runs with data, which may be the only copy. */
+    /** Returns whether it has found further nodes or addresses. Throws if a node that is not named runs with data, which may be the only copy. */
     private boolean addOtherSurvivors(ClusterState view) {
         Set<Integer> otherIds = new TreeSet<>(addressesByNode.keySet());
         otherIds.removeAll(survivorIds);
-        int previousCount = survivorIds.size();
+        int previousCount = survivorIds.size() + addressesByNode.size();
         fetchStatuses(new OperatorCalls(), otherIds, PROBE_TIMEOUT).forEach((nodeId, status) -> {
             if (!status.getClusterId().equals(view.getClusterId())) {
                 return;
@@ -185,7 +194,7 @@ public final class ClusterRecoverer {
             }
             survivorIds.add(nodeId);
         });
-        return survivorIds.size() > previousCount;
+        return survivorIds.size() + addressesByNode.size() > previousCount;
     }
 
     /** A replica that cannot be read may have the best log. */
@@ -246,6 +255,9 @@ public final class ClusterRecoverer {
                 .sorted(Comparator.comparingLong(ClusterState::getVersion).reversed())
                 .flatMap(view -> view.getMembersList().stream())
                 .forEachOrdered(member -> addressesByNode.putIfAbsent(member.getNodeId(), member.getPeerAddress()));
+        statuses.values()
+                .forEach(status -> addressesByNode.putAll(
+                        Maps.filterKeys(status.getCallerAddressesMap(), nodeId -> !configuredIds.contains(nodeId))));
         return statuses;
     }
 

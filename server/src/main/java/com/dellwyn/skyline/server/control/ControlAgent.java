@@ -126,7 +126,12 @@ public final class ControlAgent implements AutoCloseable {
                 runtime);
         rollbacks = new RollbackFence(options, views, client, replicas, runtime);
         recovery = new RecoveryParticipant(
-                options, views, replicas, roles, fence.getIdentity().getProcessId());
+                options,
+                views,
+                replicas,
+                roles,
+                service.getCallers(),
+                fence.getIdentity().getProcessId());
         this.seeds = SeedSurvey.create(options, channels, runtime);
     }
 

@@ -47,6 +47,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private final ControlOptions options;
     private final ViewStore views;
     private final AddressTakeover takeovers;
+    private final RecentCallers callers;
     private final FoundingParticipant founding;
     private final SingleNodeGuard singleNode;
     private final ScheduledExecutorService leaderThread;
@@ -63,6 +64,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
             AddressTakeover takeovers,
             NodeRuntime runtime) {
         this.takeovers = takeovers;
+        callers = new RecentCallers(runtime);
         this.founding = founding;
         this.singleNode = singleNode;
         this.runtime = runtime;
@@ -89,6 +91,10 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
         return local != null && local.stateMachine().getState().getVersion() > 0;
     }
 
+    RecentCallers getCallers() {
+        return callers;
+    }
+
     boolean isLeading() {
         return findLeader().isPresent() && hasState();
     }
@@ -111,6 +117,8 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     public void sendReport(NodeReport report, StreamObserver<ReportResponse> observer) {
         respond(observer, () -> {
             singleNode.checkCaller(report.getMember().getNodeId(), report.getClusterId());
+            callers.recordCaller(
+                    report.getMember().getNodeId(), report.getMember().getPeerAddress());
             return findLeader()
                     .filter(_ -> isLeaderKnown())
                     .map(current -> current.acceptReport(report))
@@ -135,6 +143,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     public void announceLeader(LeaderAnnouncement request, StreamObserver<LeaderAnnouncementResponse> observer) {
         respond(observer, () -> {
             singleNode.checkCaller(request.getNodeId(), request.getClusterId());
+            callers.recordCaller(request.getNodeId(), request.getPeerAddress());
             if (request.getClusterId().equals(views.getClusterId())
                     && request.getGeneration().getNumber() > announcedGeneration.getNumber()) {
                 announcedGeneration = request.getGeneration();

@@ -41,6 +41,7 @@ final class RecoveryParticipant extends RecoveryGrpc.RecoveryImplBase {
     private final ViewStore views;
     private final LocalReplicas replicas;
     private final LocalRoles roles;
+    private final RecentCallers callers;
     private final long processId;
     private final Path signalFile;
     private final Queue<Runnable> pendingCalls = new ConcurrentLinkedQueue<>();
@@ -48,7 +49,13 @@ final class RecoveryParticipant extends RecoveryGrpc.RecoveryImplBase {
 
     /** Must precede the opening of any replica. */
     RecoveryParticipant(
-            ControlOptions options, ViewStore views, LocalReplicas replicas, LocalRoles roles, long processId) {
+            ControlOptions options,
+            ViewStore views,
+            LocalReplicas replicas,
+            LocalRoles roles,
+            RecentCallers callers,
+            long processId) {
+        this.callers = callers;
         this.options = options;
         this.views = views;
         this.replicas = replicas;
@@ -144,6 +151,7 @@ final class RecoveryParticipant extends RecoveryGrpc.RecoveryImplBase {
                 .setMember(member)
                 .setClusterId(views.getClusterId())
                 .setView(view.getVersion() > 0 ? view.getState() : ClusterState.getDefaultInstance())
+                .putAllCallerAddresses(callers.getAddressesByNode())
                 .setAwaitsRecovery(awaitsRecovery());
         if (views.needsSingleNodeConfirmation()) {
             return status.setBlockingReason(SingleNodeGuard.UNCONFIRMED_REASON).build();

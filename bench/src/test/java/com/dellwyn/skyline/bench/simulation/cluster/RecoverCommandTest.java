@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.proto.RecoverySignal;
 import com.dellwyn.skyline.server.proto.partition.Claims;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
+import com.dellwyn.skyline.server.simulation.SimulatedDisk;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
@@ -125,6 +126,40 @@ final class RecoverCommandTest {
             assertThat(operator.tryStoreFleet(2))
                     .as("the lost nodes acknowledge updates")
                     .isFalse();
+        });
+    }
+
+    /** Control runs on a disk from before nodes 3 and 4 joined, which are no seeds and have all trucks. */
+    @Test
+    void findsRunningNodesThatNoViewOfTheNamedOnesLists() {
+        OperatedCluster.runSeeds(2, operator -> {
+            operator.setSeeds(List.of(1));
+            operator.cluster.editSettings(settings -> settings.setInitialNodeCount(2));
+            operator.setRoles(List.of(1), Roles.CONTROL);
+            operator.setRoles(List.of(2, 3, 4), Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+            operator.startNodes(List.of(1, 2));
+            operator.storeFleet(2);
+            operator.killNodes(List.of(1));
+            SimulatedDisk.Image image = operator.getMachine(1).getStoredFiles();
+            operator.startNodes(List.of(1, 3, 4));
+            operator.waitUntil(
+                    "three replicas",
+                    () -> operator.cluster.getLatestView().getState().getPartitionsList().stream()
+                            .allMatch(
+                                    group -> group.getTargetNodeIdsCount() == 3 && group.getMovingSinceVersion() == 0));
+            List<Update> fleet = operator.storeFleet(3);
+            operator.killNodes(List.of(1));
+            operator.eraseNodes(List.of(2));
+            operator.getMachine(1).restoreDisk(image);
+            operator.startNodes(List.of(1));
+
+            CompletableFuture<String> result =
+                    operator.cluster.startRecovery(List.of(1), false).result();
+            operator.waitUntil("the refusal", result::isDone);
+            assertThat(result.join()).contains("Node 3 is running and has replicas");
+
+            operator.recoverNodes(List.of(1, 3, 4));
+            assertThat(operator.exportFleet(3)).hasSameElementsAs(fleet);
         });
     }
 
