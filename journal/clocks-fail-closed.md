@@ -1,6 +1,6 @@
 # Clocks fail closed
 
-**Problem.** Six fixes of `ClusterClock` ([1](n07-wrong-server-clock.md), [2](wrong-clock-with-node-down.md), [3](stale-clock-sample.md), [4](suspension-gives-old-times.md), [5](cut-off-node-uses-wrong-clock.md), [6](suspension-with-slow-clock.md)) left two wrong answers in the README.
+**Problem.** Six fixes of `ClusterClock` ([1](bugs/wrong-server-clock.md), [2](bugs/wrong-clock-with-node-down.md), [3](bugs/stale-clock-sample.md), [4](bugs/suspension-gives-old-times.md), [5](bugs/cut-off-node-uses-wrong-clock.md), [6](bugs/suspension-with-slow-clock.md)) left two wrong answers in the README.
 Each fix guessed which of two clocks was right, from old samples of a third. The class had 13 mutable fields, two sampling modes, and one instance per role.
 
 **Decision.** A leader assigns a time only while a majority of its own voters agrees with it. [docs/dev/clocks.md](../docs/dev/clocks.md) has the states and the proofs.

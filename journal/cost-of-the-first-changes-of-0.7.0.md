@@ -70,6 +70,6 @@ The columns are in the order of the runs. *Host wait* is the time that the vCPUs
 - **The lower freshness and move latencies are no gain.** They differ by less than the width of the range of 0.6.0, and they follow the host wait:
   the new version was slower in the one pair in which it waited longer.
 - **Both versions exceed 2 s during the warm-up, in every run.** `late_percent` covers only the measured window, so it does not show that.
-  See [late answers at the start of a load](n81-late-at-start-of-load.md).
+  See [late answers at the start of a load](bugs/late-at-start-of-load.md).
 - The workload uses no windows, labels, holds or tokens. It shows what those features cost a cluster that does not use them, and not the cost of their use.
 - Only one workload and one seed ran, and the changes were not measured separately.

@@ -6,22 +6,22 @@ A model listed 32 places where the documents of 0.2.0 promised less than the bri
 
 | item | subject | result |
 | --- | --- | --- |
-| A1 | A restored cluster of one | A bug ([K1](k01-restored-cluster-of-one.md)). A restored `data_dir` is fixed; a whole machine image is a known issue. |
+| A1 | A restored cluster of one | A bug ([K1](bugs/restored-cluster-of-one.md)). A restored `data_dir` is fixed; a whole machine image is a known issue. |
 | A2, A12 | Lying nodes, the loss of every copy, digest collisions | Limits of any such system. They stay in the failure model. |
-| A3 | Empty directories lost writes without an option | A bug, fixed ([N20](n20-handoff-deletes-trucks-after-recovery.md)). Only the explicit option can lose writes. |
-| A4 | A corrupt last frame of a sole voter | A bug, fixed ([K6](k06-corrupt-last-frame.md)). An old copy of the only replica has nothing to be compared with; the failure model says so. |
+| A3 | Empty directories lost writes without an option | A bug, fixed ([N20](bugs/handoff-deletes-trucks-after-recovery.md)). Only the explicit option can lose writes. |
+| A4 | A corrupt last frame of a sole voter | A bug, fixed ([K6](bugs/corrupt-last-frame.md)). An old copy of the only replica has nothing to be compared with; the failure model says so. |
 | A5, A6 | Fewer than three machines; a downgrade | The operator's choices. |
-| A7 | Tombstones expire | The specification asks for 24 hours. It hid [one bug](old-backup-undoes-removals.md). |
-| A8 | Refusals with a majority running | No loss. The wait for every voter is [the only safe choice](k23-double-failure-waits.md). The guarantees page lists the directory and the handoff. |
+| A7 | Tombstones expire | The specification asks for 24 hours. It hid [one bug](bugs/old-backup-undoes-removals.md). |
+| A8 | Refusals with a majority running | No loss. The wait for every voter is [the only safe choice](bugs/double-failure-waits.md). The guarantees page lists the directory and the handoff. |
 | A9, A10, A13 | Rounding, expiry, the least threshold | Definitions of the input. They are part of the exact answer's definition. A refusal is no wrong answer. |
 | A11 | No formula and no tolerance | Both are in the guarantees page. |
 | A14, A23 | What the checker samples and exempts | Methods, and no promises. `rejoin_freshness` covers what `freshness` exempts. |
 | A15 | Cuts across a reconnect | The client libraries always send the cut. A new subscription without one is a new query. |
-| A16 | Cursors of another cluster | A bug ([K8](k08-foreign-data.md)). |
+| A16 | Cursors of another cluster | A bug ([K8](bugs/foreign-data.md)). |
 | A17 to A22, A28 | Late answers | Bugs: K10 to K21 and N80 to N82. The promise is stated in full, and each open case is a known issue. |
 | A24, A26 | Time after a frame is sent | No gateway can know it. The clients measure it and expose the age, and the manual gives the resulting bound. |
-| A25 | `late_frame` and `listing` | Bugs: [K13](k13-late-fresh-frames.md) and [K19](k19-listing-gaps.md). |
-| A27 | Suspended machines | Fixed for clients ([K25](k25-frame-age-after-suspension.md)). Fixed for [gateways](suspended-gateway.md), unless the wall clock stops too. |
+| A25 | `late_frame` and `listing` | Bugs: [K13](bugs/late-fresh-frames.md) and [K19](bugs/listing-gaps.md). |
+| A27 | Suspended machines | Fixed for clients ([K25](bugs/frame-age-after-suspension.md)). Fixed for [gateways](bugs/suspended-gateway.md), unless the wall clock stops too. |
 | A29 to A32 | Refetches, candidates, rebuilds and scale | Costs and measurements, which affect no answer. The late answers among them are known issues. |
 
 ## Contradictions
@@ -50,5 +50,5 @@ A model listed 32 places where the documents of 0.2.0 promised less than the bri
 | B21 | By the code: one wait of 20 s covers the zones and the voters. |
 | B22 | The procedure stops all nodes. Mixed versions are a mistake that loses nothing. |
 | B23 | The data model has both times. |
-| B24, B25 | The import page was rewritten with [N4](n04-updates-without-a-time.md): rows without a time apply again, and incomplete trucks are stored. |
+| B24, B25 | The import page was rewritten with [N4](bugs/updates-without-a-time.md): rows without a time apply again, and incomplete trucks are stored. |
 | B26 | The link is corrected. |

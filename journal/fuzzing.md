@@ -30,4 +30,4 @@ Seed 1,102,677 failed `PartitionStateTest` through the test's own fault: it read
 ## Not bounded further
 
 Peers are authenticated and their transport has checksums, so their values are checked for range, and not for plausibility. The two that could
-cause large allocations have [bounds](k09-implausible-peer-values.md).
+cause large allocations have [bounds](bugs/implausible-peer-values.md).

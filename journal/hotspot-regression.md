@@ -45,4 +45,4 @@ The resets suggest that the port's zone was divided within each window.
 
 The division of the port's zone resets 150 to 180 queries in these runs, also at `c3d5be4`. The shorter runs ended before it.
 
-The main cause was [found later](k10-hotspot-lags.md).
+The main cause was [found later](bugs/hotspot-lags.md).

@@ -76,4 +76,4 @@ Checked, and correct:
 - The JDK writes a heap buffer through a cached direct buffer of the same size. After a stall of the disk, the log
   writer can keep one of up to 64 MiB.
 - `isReady` only says whether less than 32 KiB is queued. `BoundedSender` therefore counts the bytes since a stream was last ready,
-  which overstates the backlog of a receiver that reads but never catches up. Its streams share [one limit](k05-stalled-peers.md).
+  which overstates the backlog of a receiver that reads but never catches up. Its streams share [one limit](bugs/stalled-peers.md).

@@ -48,4 +48,4 @@ With the limit, no node exited, and a query was answered before and after the ki
 
 ## Open
 
-The limits have unit tests, but no run on a cluster has reached them. What is still not counted is in [k02-uncounted-memory.md](k02-uncounted-memory.md).
+The limits have unit tests, but no run on a cluster has reached them. What is still not counted is in [k02-uncounted-memory.md](bugs/uncounted-memory.md).

@@ -69,7 +69,7 @@ vector from one iteration to the next. Zone cores in process at scale 0.02 with 
 | all | 0.11 | 0.10 |
 
 On the cluster the fallback also appeared at the usual counts, with no profiles and with those of calls only, but not with all. So the compiler settings are the former ones again, and
-only the small warm-up stays. With it the checker's warm-up ended after 35 s, against 63 s, side by side. Nodes with less than a core [collect them too](k24-slow-kernels-on-small-nodes.md).
+only the small warm-up stays. With it the checker's warm-up ended after 35 s, against 63 s, side by side. Nodes with less than a core [collect them too](bugs/slow-kernels-on-small-nodes.md).
 
 ## Moving work
 

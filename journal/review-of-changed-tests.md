@@ -2,9 +2,9 @@
 
 A model that wrote none of the changes read the difference of every existing test, model, oracle and simulation from fad6b65 to 15b95e3c.
 It found no eased limit, timing, workload or seed, and no deleted or disabled test class. The golden data of 0.1.0 is unchanged.
-It did not review new test files, and nobody has reviewed [its own changes](k26-weakened-tests.md).
+It did not review new test files, and nobody has reviewed [its own changes](bugs/weakened-tests.md).
 
-One new test was changed afterwards. `AnonymousBudgetTest` now exhausts the delay budget before it expects an eviction, because [the eviction at once was a bug](connection-burst.md).
+One new test was changed afterwards. `AnonymousBudgetTest` now exhausts the delay budget before it expects an eviction, because [the eviction at once was a bug](bugs/connection-burst.md).
 Another model counted that as eased timing.
 
 | change | as strict? |
@@ -31,7 +31,7 @@ Seven of the testers' scripts had to follow a changed procedure. They were compa
 
 - Five pass `--force-recovery-without=`, and keep their checks. One of them also fails if a founder is ready too early. They no longer exercise a start without that option.
 - One deletes the peers file before it reuses a configuration for a new cluster.
-- A tester's script of a rollback to one node also deletes the peers file, which [is a step of that procedure](rollback-to-one-node-waits.md).
+- A tester's script of a rollback to one node also deletes the peers file, which [is a step of that procedure](bugs/rollback-to-one-node-waits.md).
 - The script of the moved partition expected writes without forcing. It now requires none without forcing and writes with it, which is the new rule.
 
 ## After 0.3.0
@@ -40,7 +40,7 @@ Five models that wrote none of the changes read the tests of the fixes that they
 
 | change | as strict? |
 | --- | --- |
-| `IsolatedGatewayResumeTest.isolatedGatewayReturnsToTheOwnersThatHaveItsCuts` | No. This new test's isolation was shortened from 4 s to 3 s after it failed. The 4 s case [was kept as an expected failure](k20-resets-after-partitions.md). |
+| `IsolatedGatewayResumeTest.isolatedGatewayReturnsToTheOwnersThatHaveItsCuts` | No. This new test's isolation was shortened from 4 s to 3 s after it failed. The 4 s case [was kept as an expected failure](bugs/resets-after-partitions.md). |
 | `NumberedUpdateTest.formerOwnerFreesAWriterOfManyTrucks`, an expected failure | Replaced by a bound on the memory of all bulk writers. One such writer is still kept for its hour. |
 | `ForeignCursorTest`, an expected failure | Replaced by two cases of `RestartsTest`, of which one is expected to fail. |
 | `ModelTruck`, `GoldenClusterTest` | Yes. They follow the new rule for expired removals. |
@@ -94,7 +94,7 @@ Another model read 14 of the test files that had lost lines since 0.2.0. It foun
 
 | point | result |
 | --- | --- |
-| The clients of `SingleEventScenario` check reachability, so they can leave a gateway earlier than in 0.2.0. | They may also return to it, which [is harder](k26-weakened-tests.md). Neither form implies the other, so `StrictScenarioTest.boundsHoldForClientsWithoutReachabilityChecks` restores the old one with the same bounds. It passed 8 seeds of each of three faults, and runs 2. |
+| The clients of `SingleEventScenario` check reachability, so they can leave a gateway earlier than in 0.2.0. | They may also return to it, which [is harder](bugs/weakened-tests.md). Neither form implies the other, so `StrictScenarioTest.boundsHoldForClientsWithoutReachabilityChecks` restores the old one with the same bounds. It passed 8 seeds of each of three faults, and runs 2. |
 | `ClusterNode` waits for zones before it is ready, and its calls to itself skip the peer guard. | Both follow the real node. The later readiness shortens the intervals of `freshness`, but `rejoin_freshness` does not depend on it. |
 | `GoldenClusterTest` expects `applied: false` for an old removal of a truck of 0.1.0. | Intended. The removal had only dropped the time of an empty equipment, which changes no value. The truck is checked as before. |
 

@@ -31,7 +31,7 @@ second evaluator. The following state is that, but only planned moves use it.
 | A checkpoint is ranges of slots between the entries | One copy | A copy of 35 MB would stop the zone for 30 ms and needs a buffer. Parts need no snapshot, since later entries overwrite them. |
 | The table lags, and the tail leads to the present | A current table with undo records | The evaluator can only move forwards. |
 | The assembler restores a private copy on a second thread | One after the other | Its index and filters take 0.25 s, and new leaders' announcements would wait for the build. |
-| A successor follows the log until the owner has no clients | It subscribes while it warms up | Two assemblers publish different cuts, so every query would be reset. Aligning their cuts [was tried and undone](k10-hotspot-lags.md#failed-attempt-successors-subscribe-first). |
+| A successor follows the log until the owner has no clients | It subscribes while it warms up | Two assemblers publish different cuts, so every query would be reset. Aligning their cuts [was tried and undone](bugs/hotspot-lags.md#failed-attempt-successors-subscribe-first). |
 
 The simulation found one flaw in its first 25 seeds, and failed 19 of them. After a pause the old owner had its own cuts, so queries were reset as they
 returned. It now starts again from the fallback's log. 700 seeds have passed since.

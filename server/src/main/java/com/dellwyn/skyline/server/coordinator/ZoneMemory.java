@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The heap usage that the zones of one coordinator report or reserve, within the {@link HeapLimits}. As it grows, the zones with
  * the most query state refuse queries, then loading zones stop, and then the largest zone fails. See
- * journal/k02-uncounted-memory.md. Thread-safe.
+ * journal/bugs/uncounted-memory.md. Thread-safe.
  */
 final class ZoneMemory {
     /** Thrown on the thread of a zone that must be discarded. */

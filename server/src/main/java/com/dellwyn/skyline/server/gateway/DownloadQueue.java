@@ -19,7 +19,7 @@ import java.util.SequencedMap;
 /**
  * Passes the downloads of one anonymous HTTP/2 connection to Armeria a few at a time. A download is a GET without a body
  * or a token. A browser requests many files at once, and until Armeria has a request, it takes only the memory of its
- * headers. Confined to the event loop. See journal/console-downloads-reset.md.
+ * headers. Confined to the event loop. See journal/bugs/console-downloads-reset.md.
  */
 final class DownloadQueue extends Http2FrameListenerDecorator {
     /** A response ends when it is in the socket, so a low limit costs no round trips. */

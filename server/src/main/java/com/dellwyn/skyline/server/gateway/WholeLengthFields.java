@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 
 /**
  * Divides the input of one WebSocket so that no chunk ends within a frame's length. Armeria 1.35.0 misreads a 16-bit length
- * that spans two chunks. Version 1.44.0 makes that unnecessary: see journal/n53-websocket-split-length.md. It also reports
+ * that spans two chunks. Version 1.44.0 makes that unnecessary: see journal/bugs/websocket-split-length.md. It also reports
  * the ends of messages to the {@link PartialCommandBudget}.
  */
 final class WholeLengthFields {

@@ -82,7 +82,7 @@ public final class JvmOptions {
      * With less than a core per node, most code runs in the quick compiler's version for minutes. G1's write
      * barriers, pools of several threads and frequent messages then cost so much that restarted nodes cannot catch up
      * with their load. Profiling is costly too, but must stay on: without it the kernels allocate their vectors. See
-     * journal/overload-and-cold-start.md and journal/k24-slow-kernels-on-small-nodes.md.
+     * journal/overload-and-cold-start.md and journal/bugs/slow-kernels-on-small-nodes.md.
      */
     private static final List<String> SHARED_CORE_FLAGS =
             List.of("-XX:ActiveProcessorCount=1", "-Dskyline.sealIntervalMs=150", "-XX:+UseSerialGC");

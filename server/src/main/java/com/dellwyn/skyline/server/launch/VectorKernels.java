@@ -43,7 +43,7 @@ final class VectorKernels {
 
     /**
      * The kernels must keep the default compile thresholds. Earlier, the Vector API's methods have no type profiles yet, and
-     * the optimized code then allocates every vector for the life of the process. See journal/k10-hotspot-lags.md.
+     * the optimized code then allocates every vector for the life of the process. See journal/bugs/hotspot-lags.md.
      */
     static List<String> createFlags() {
         return Stream.concat(

@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
 /**
  * Bounds the number, the memory and the CPU time of one port's connections that have shown no credentials. Every
  * connection starts as one of them, so a new one is never refused: the address that uses the most gives way. Thread-safe.
- * See journal/n34-pipelined-requests-without-token.md and journal/connection-burst.md.
+ * See journal/bugs/pipelined-requests-without-token.md and journal/bugs/connection-burst.md.
  */
 public final class AnonymousBudget {
     /** No connection is replaced before this age, which bounds the accept rate. */

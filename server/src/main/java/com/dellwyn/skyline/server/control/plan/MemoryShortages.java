@@ -3,7 +3,7 @@ package com.dellwyn.skyline.server.control.plan;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 
-/** Remembers which coordinators have lacked memory for a zone. See journal/zones-without-memory-stay.md. */
+/** Remembers which coordinators have lacked memory for a zone. See journal/bugs/zones-without-memory-stay.md. */
 final class MemoryShortages {
     /** A node that restarts may have a larger heap, so its history ends with its process. */
     private record ShortageKey(int nodeId, long processId) {}

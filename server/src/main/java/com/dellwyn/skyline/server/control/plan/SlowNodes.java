@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * Sets {@code Member.slow} on the few nodes that lag while their peers do not, because every cut waits for the slowest
  * leader. An idle node does not show whether it is still slow, so the flag expires, with exponential backoff. See
- * journal/k12-slow-node.md.
+ * journal/bugs/slow-node.md.
  */
 final class SlowNodes {
     /** A node's latest exclusion. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the pages of feeds and exports that a gateway reads and encodes at a time, because they use the threads that also
- * serve updates and answers. Clients that wait get equal numbers of pages. Thread-safe. See journal/k14-reads-delay-answers.md.
+ * serve updates and answers. Clients that wait get equal numbers of pages. Thread-safe. See journal/bugs/reads-delay-answers.md.
  */
 public final class PageReadQueue {
     static final Duration MAX_WAIT = Duration.ofSeconds(5);

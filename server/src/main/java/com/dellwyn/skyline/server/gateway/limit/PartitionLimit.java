@@ -7,7 +7,7 @@ import java.util.Queue;
 /**
  * The rate at which a gateway may send updates to one partition while the engines behind it have a backlog. The updates that
  * are older than the backlog give the rate at which the engines apply them, whatever they cost. The limit keeps the others
- * within what that rate applies in a target time. Not thread-safe. See journal/k11-overlap-collapses.md.
+ * within what that rate applies in a target time. Not thread-safe. See journal/bugs/overlap-collapses.md.
  */
 final class PartitionLimit {
     /** In updates per second. A backlog that remains at this rate has another cause. */

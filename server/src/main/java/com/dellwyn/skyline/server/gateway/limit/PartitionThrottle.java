@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 /**
  * Delays and refuses the updates of each partition that exceed its {@link PartitionLimit}. The clients that wait for a
  * partition get equal shares, and the updates of one client pass in order. Thread-safe. See
- * journal/k11-overlap-collapses.md.
+ * journal/bugs/overlap-collapses.md.
  */
 final class PartitionThrottle {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(25);

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /**
  * Lets a backup from after the correction of a clock replace the values that a row has from before it. Their real times are
  * unknown, also after {@link FutureTimes} has lowered them. So a row marks them in its import mask when it first finds them
- * wrong, before a live update adds a time of its own. See journal/newer-backup-loses-to-older.md.
+ * wrong, before a live update adds a time of its own. See journal/bugs/newer-backup-loses-to-older.md.
  */
 final class WrongTimeMarks {
     /** Each update without a time adds 1 ms to a wrong time, so the fences that two copies of a row get from one clock differ. */

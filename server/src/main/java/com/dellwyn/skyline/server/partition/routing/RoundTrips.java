@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The round trip to each node, by which timeouts grow on slow links. It is the lower of two consecutive samples, so a
- * pause of either node does not count. Thread-safe. See journal/updates-on-slow-links.md.
+ * pause of either node does not count. Thread-safe. See journal/bugs/updates-on-slow-links.md.
  */
 final class RoundTrips {
     /** The timeouts of requests are chosen for round trips up to this one, and grow in proportion above it. */

@@ -10,7 +10,7 @@ import java.util.Arrays;
 /**
  * Lowers the times that a wrong server clock assigned, so that they do not outrank correct updates. A time counts as
  * wrong if no client has sent it, and either no client could send it now or the clock has stepped back since. See
- * journal/n07-wrong-server-clock.md.
+ * journal/bugs/wrong-server-clock.md.
  */
 public final class FutureTimes {
     private FutureTimes() {}
