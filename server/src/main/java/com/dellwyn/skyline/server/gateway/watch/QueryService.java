@@ -107,7 +107,7 @@ public final class QueryService implements AutoCloseable {
 
     /** Cancelling the result closes the query. */
     public CompletableFuture<SkylineResponse> querySkyline(SkylineRequest request) {
-        ScheduledExecutorService eventLoop = selectRandomEventLoop();
+        ScheduledExecutorService eventLoop = selectRandomEventLoop(eventLoops);
         return new OneShotQuery(request, services).execute(getLoop(eventLoop), eventLoop, workers);
     }
 
@@ -117,8 +117,11 @@ public final class QueryService implements AutoCloseable {
 
     /** Measures when a random standing query gets {@code update}. */
     public void trackDelivery(SampledUpdate update) {
-        if (!isClosing && services.metrics().queryCount.get() > 0) {
-            ScheduledExecutorService eventLoop = selectRandomEventLoop();
+        List<ScheduledExecutorService> usedLoops = eventLoops.stream()
+                .filter(eventLoop -> getLoop(eventLoop).hasSessions())
+                .toList();
+        if (!isClosing && !usedLoops.isEmpty()) {
+            ScheduledExecutorService eventLoop = selectRandomEventLoop(usedLoops);
             eventLoop.execute(() -> getLoop(eventLoop).trackDelivery(update));
         }
     }
@@ -179,8 +182,8 @@ public final class QueryService implements AutoCloseable {
                 .join());
     }
 
-    private ScheduledExecutorService selectRandomEventLoop() {
-        return eventLoops.get(services.runtime().getRandom().nextInt(eventLoops.size()));
+    private ScheduledExecutorService selectRandomEventLoop(List<ScheduledExecutorService> candidates) {
+        return candidates.get(services.runtime().getRandom().nextInt(candidates.size()));
     }
 
     private WatchLoop getLoop(ScheduledExecutorService eventLoop) {

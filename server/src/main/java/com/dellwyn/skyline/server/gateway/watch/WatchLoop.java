@@ -47,6 +47,7 @@ final class WatchLoop {
     /** Null while the loop is idle. It then has no links either. */
     private @Nullable Future<?> ticker;
 
+    private volatile boolean hasSessions;
     private long lastSessionNanos;
     private boolean isDraining;
     private boolean isMaintenanceScheduled;
@@ -81,6 +82,7 @@ final class WatchLoop {
         WatchSession session = new WatchSession(this, services, router, sink);
         assignedSlotIndex = (assignedSlotIndex + 1) % slots.size();
         slots.get(assignedSlotIndex).add(session);
+        hasSessions = true;
         if (isDraining) {
             eventLoop.execute(() -> session.abort(SHUTDOWN_STATUS));
         }
@@ -101,6 +103,11 @@ final class WatchLoop {
         return isLagging() ? Math.min(heartbeatNanos, WatchSession.KEEPALIVE_NANOS) : heartbeatNanos;
     }
 
+    /** Thread-safe. */
+    boolean hasSessions() {
+        return hasSessions;
+    }
+
     /** Times the delivery of {@code update} to a random session. */
     void trackDelivery(SampledUpdate update) {
         int sessionCount = slots.stream().mapToInt(Set::size).sum();
@@ -117,6 +124,7 @@ final class WatchLoop {
 
     void removeSession(WatchSession session) {
         slots.forEach(slot -> slot.remove(session));
+        hasSessions = slots.stream().anyMatch(slot -> !slot.isEmpty());
     }
 
     /** Lets {@code session} write after the current task, which may still be applying a zone's frame. */
