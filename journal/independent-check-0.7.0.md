@@ -59,8 +59,8 @@ Two behaviours are unchanged, and lose nothing:
 
 B1, B2, B3, B5, B6 and B9 no longer show. For B4, only the case of an unreadable snapshot ran. For B8, the build names Netty 4.2.22. B7 was not tested.
 
-Of the 99 distinct cases of bugs that earlier releases fixed, 86 pass, each at one of the builds above and not all at the last. The case with 4,096 partitions could not run for lack of CPU time.
-Twelve did not run: eleven about memory limits, and one about the backlog of standbys. Eleven of the 86 needed another run. One had shown the finding about `recover`, two still used `export` as the backup, and eight had errors in the ported harness.
+Of the 99 distinct cases of bugs that earlier releases fixed, 95 pass, each at one of the builds above and not all at the last. The case with 4,096 partitions could not run for lack of CPU time.
+Three did not run: open exports with a stopped node, many standing queries, and the backlog of standbys. Eleven of the 95 needed another run. One had shown the finding about `recover`, two still used `export` as the backup, and eight had errors in the ported harness.
 
 The ports run `init` once when a harness first starts a node, `backup` where `export` was the backup, and `recover` where a node was restarted with an option or recovered by itself. Their checks are unchanged, with one exception:
 the case of a restored view waits for `recover` instead of a log line.
