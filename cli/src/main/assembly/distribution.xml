@@ -46,7 +46,7 @@
       <directory>${project.basedir}/..</directory>
       <outputDirectory/>
       <includes>
-        <include>journal/*</include>
+        <include>journal/**</include>
         <include>api/src/main/proto/**</include>
         <include>api/src/main/java/com/dellwyn/skyline/api/PackedChanges.java</include>
       </includes>
