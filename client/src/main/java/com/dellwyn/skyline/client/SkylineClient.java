@@ -207,9 +207,14 @@ public final class SkylineClient implements AutoCloseable {
      * because another attempt would have another cut.
      */
     public void exportFleet(Consumer<ExportPage> pageConsumer) {
-        try (Stream<ExportPage> pages = streamPages(stub -> stub.exportFleet(ExportRequest.getDefaultInstance()))) {
+        try (Stream<ExportPage> pages = exportFleet()) {
             pages.forEachOrdered(pageConsumer);
         }
+    }
+
+    /** The same as a stream, which the caller must close. */
+    public Stream<ExportPage> exportFleet() {
+        return streamPages(stub -> stub.exportFleet(ExportRequest.getDefaultInstance()));
     }
 
     /** Returns every row at one cut, and fails as {@link #exportFleet} does. Close the stream. Needs an admin's token. */

@@ -3,7 +3,7 @@ package com.dellwyn.skyline.cli.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dellwyn.skyline.api.BackupSummary;
-import com.dellwyn.skyline.server.gateway.json.JsonReader;
+import com.dellwyn.skyline.api.json.JsonReader;
 import com.dellwyn.skyline.server.gateway.json.JsonWriter;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.HashCode;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dellwyn.skyline.api.BackupSummary;
 import com.dellwyn.skyline.api.TruckRow;
-import com.dellwyn.skyline.server.gateway.json.JsonReader;
+import com.dellwyn.skyline.api.json.JsonReader;
 import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;

@@ -3,7 +3,7 @@ package com.dellwyn.skyline.cli.backup;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
-import com.dellwyn.skyline.server.gateway.json.JsonReader;
+import com.dellwyn.skyline.api.json.JsonReader;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.util.LinkedHashMap;

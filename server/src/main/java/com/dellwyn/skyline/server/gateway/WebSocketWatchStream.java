@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.WatchCommand;
-import com.dellwyn.skyline.server.gateway.json.JsonReader;
+import com.dellwyn.skyline.api.json.JsonReader;
 import com.dellwyn.skyline.server.gateway.json.JsonWriter;
 import com.dellwyn.skyline.server.gateway.watch.ClientStream;
 import com.dellwyn.skyline.server.gateway.watch.PlainEncoder;

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.WatchCommand;
+import com.dellwyn.skyline.api.json.JsonReader;
 import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;

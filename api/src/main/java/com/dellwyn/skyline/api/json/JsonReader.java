@@ -1,7 +1,6 @@
-package com.dellwyn.skyline.server.gateway.json;
+package com.dellwyn.skyline.api.json;
 
 import com.dellwyn.skyline.api.NameList;
-import com.dellwyn.skyline.server.model.Statuses;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
@@ -18,6 +17,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.Message;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.CharConversionException;
 import java.io.IOException;
@@ -74,7 +74,7 @@ public final class JsonReader {
     public static JsonNode parseTree(byte[] json, Map<String, Consumer<JsonNode>> consumersByField) {
         // Jackson decodes some invalid sequences, such as overlong ones, to other characters.
         if (!Utf8.isWellFormed(json)) {
-            throw Statuses.createInvalidArgument("malformed JSON: the bytes are not valid UTF-8");
+            throw createInvalidArgument("malformed JSON: the bytes are not valid UTF-8");
         }
         try (BoundedTreeParser parser = new BoundedTreeParser(READER, json)) {
             return parser.readDocument(consumersByField);
@@ -83,12 +83,12 @@ public final class JsonReader {
             String position = location == null
                     ? ""
                     : " at line %d, column %d".formatted(location.getLineNr(), location.getColumnNr());
-            throw Statuses.createInvalidArgument("malformed JSON%s: %s"
+            throw createInvalidArgument("malformed JSON%s: %s"
                     .formatted(
                             position,
                             PARSER_DETAILS.matcher(e.getOriginalMessage()).replaceAll("")));
         } catch (CharConversionException e) {
-            throw Statuses.createInvalidArgument("malformed JSON: " + e.getMessage());
+            throw createInvalidArgument("malformed JSON: " + e.getMessage());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -124,7 +124,7 @@ public final class JsonReader {
         for (Map.Entry<String, JsonNode> property : node.properties()) {
             FieldDescriptor field = type.findFieldByName(property.getKey());
             if (field == null) {
-                throw Statuses.createInvalidArgument("%s%s is an unknown field; the fields are %s"
+                throw createInvalidArgument("%s%s is an unknown field; the fields are %s"
                         .formatted(
                                 prefix,
                                 truncateText(property.getKey()),
@@ -141,7 +141,7 @@ public final class JsonReader {
     private static void mergeField(JsonNode node, Message.Builder builder, FieldDescriptor field, String path) {
         OneofDescriptor oneof = field.getRealContainingOneof();
         if (oneof != null && builder.hasOneof(oneof)) {
-            throw Statuses.createInvalidArgument("%s and %s are both set, but a %s must have only one"
+            throw createInvalidArgument("%s and %s are both set, but a %s must have only one"
                     .formatted(builder.getOneofFieldDescriptor(oneof).getName(), path, oneof.getName()));
         }
         if (!field.isRepeated()) {
@@ -219,7 +219,11 @@ public final class JsonReader {
 
     private static StatusRuntimeException createTypeError(String path, JsonNode node, String expected) {
         String actual = node.isMissingNode() ? "empty" : truncateText(node.toString());
-        return Statuses.createInvalidArgument("%s is %s, but must be %s".formatted(path, actual, expected));
+        return createInvalidArgument("%s is %s, but must be %s".formatted(path, actual, expected));
+    }
+
+    private static StatusRuntimeException createInvalidArgument(String description) {
+        return Status.INVALID_ARGUMENT.withDescription(description).asRuntimeException();
     }
 
     private static String truncateText(String text) {

@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.server.gateway.json;
+package com.dellwyn.skyline.api.json;
 
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonToken;
