@@ -9,8 +9,18 @@ import java.util.List;
  * on it. Roles read the latest copy from a {@code Supplier<ClusterView>}, which is cheap and never blocks.
  */
 public interface ClusterView {
-    /** A zone, and the nodes to try for it: its coordinator first, then fallbacks in an order common to all nodes. */
-    record ZoneRoute(ZoneKey zone, List<Integer> nodeIds) {}
+    /**
+     * A zone and its nodes.
+     *
+     * @param evaluatorIds the nodes that must evaluate the zone, the preferred one first
+     * @param nodeIds {@code evaluatorIds}, then fallbacks in an order common to all nodes, which load at the first query
+     */
+    record ZoneRoute(ZoneKey zone, List<Integer> evaluatorIds, List<Integer> nodeIds) {
+        /** Creates a route whose only evaluator is the first of {@code nodeIds}. */
+        public ZoneRoute(ZoneKey zone, List<Integer> nodeIds) {
+            this(zone, nodeIds.stream().limit(1).toList(), nodeIds);
+        }
+    }
 
     /** Rises with each change. */
     long getVersion();
@@ -42,6 +52,24 @@ public interface ClusterView {
 
     /** Returns the nodes that host {@code partition} or are joining or leaving it, the preferred leader first. */
     List<Integer> getReplicaNodeIds(int partition);
+
+    /** Returns the lane of {@code nodeId}, from 0 to 2. */
+    default int getLane(int nodeId) {
+        return 0;
+    }
+
+    /**
+     * Returns the replicas of {@code partition} in the order in which the evaluator of {@code zone} on {@code evaluatorId}
+     * should ask them for candidates. Where the placement allows, the first one shares no lane with the other evaluator.
+     */
+    default List<Integer> findStreamSourceIds(int partition, ZoneKey zone, int evaluatorId) {
+        return getReplicaNodeIds(partition);
+    }
+
+    /** Returns whether {@code nodeId} evaluates a zone that has another evaluator, so that control can shed it. */
+    default boolean hasRedundantEvaluators(int nodeId) {
+        return false;
+    }
 
     /** Returns the partition whose region contains {@code position}. */
     int findRegion(FacePoint position);

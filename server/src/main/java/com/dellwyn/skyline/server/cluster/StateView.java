@@ -37,6 +37,7 @@ public final class StateView implements ClusterView {
     private final Map<Integer, Member> members;
     private final List<List<Integer>> replicaNodeIds;
     private final Set<ZoneAssignment> assignments;
+    private final Map<ZoneKey, Integer> secondEvaluatorIds;
     private final TickSchedule tickSchedule;
     private final Supplier<Map<ZoneKey, Integer>> idleFallbackIds;
 
@@ -56,6 +57,8 @@ public final class StateView implements ClusterView {
                 .map(StateView::getHostNodeIds)
                 .toList();
         this.assignments = new LinkedHashSet<>(listAssignments(zones));
+        this.secondEvaluatorIds = state.getSecondEvaluatorsList().stream()
+                .collect(Collectors.toMap(ZoneAssignment::getZone, ZoneAssignment::getNodeId));
         this.idleFallbackIds = Suppliers.memoize(() -> IdleFallbacks.selectFallbacks(state, assignments));
         this.tickSchedule = TickSchedule.selectSchedule(state.getMembersCount(), computeMedianCoreCount(state));
     }
@@ -184,6 +187,39 @@ public final class StateView implements ClusterView {
     }
 
     @Override
+    public int getLane(int nodeId) {
+        return findMember(nodeId).map(Member::getLane).orElse(0);
+    }
+
+    @Override
+    public List<Integer> findStreamSourceIds(int partition, ZoneKey zone, int evaluatorId) {
+        List<Integer> evaluatorIds = findEvaluatorIds(zone);
+        List<Integer> twinIds =
+                evaluatorIds.stream().filter(id -> id != evaluatorId).toList();
+        List<Integer> twinLanes = twinIds.stream().map(this::getLane).toList();
+        List<Integer> voterIds = getVoterNodeIds(state.getPartitions(partition));
+        // Opposite orders of ids keep two evaluators that both use the third lane on different nodes of it.
+        Comparator<Integer> byId =
+                evaluatorIds.indexOf(evaluatorId) > 0 ? Comparator.reverseOrder() : Comparator.naturalOrder();
+        return getReplicaNodeIds(partition).stream()
+                .sorted(Comparator.comparing(this::isNodeDown)
+                        .thenComparing(id -> !voterIds.contains(id))
+                        .thenComparing(id -> id != evaluatorId)
+                        .thenComparing(this::isNodeSlow)
+                        .thenComparing(twinIds::contains)
+                        .thenComparing(id -> getLane(id) != getLane(evaluatorId))
+                        .thenComparing(id -> twinLanes.contains(getLane(id)))
+                        .thenComparing(byId))
+                .toList();
+    }
+
+    @Override
+    public boolean hasRedundantEvaluators(int nodeId) {
+        return secondEvaluatorIds.keySet().stream()
+                .anyMatch(zone -> findEvaluatorIds(zone).contains(nodeId));
+    }
+
+    @Override
     public int findRegion(FacePoint position) {
         return regions.findLeaf(position).values().getFirst();
     }
@@ -194,7 +230,10 @@ public final class StateView implements ClusterView {
         ZoneRoute route = shardRoutes.get(Math.floorMod(queryHash, shardRoutes.size()));
         return equipment.isEmpty()
                 ? route
-                : new ZoneRoute(route.zone().toBuilder().setEquipment(equipment).build(), route.nodeIds());
+                : new ZoneRoute(
+                        route.zone().toBuilder().setEquipment(equipment).build(),
+                        route.evaluatorIds(),
+                        route.nodeIds());
     }
 
     /** Returns the route of each shard of {@code zone}, for the empty equipment. */
@@ -209,8 +248,7 @@ public final class StateView implements ClusterView {
 
     @Override
     public boolean isZoneAssigned(ZoneKey zone, int nodeId) {
-        return assignments.contains(
-                        createAssignment(zone.toBuilder().clearEquipment().build(), nodeId))
+        return findEvaluatorIds(zone).contains(nodeId)
                 || state.getWarmingZonesList().contains(createAssignment(zone, nodeId));
     }
 
@@ -245,6 +283,10 @@ public final class StateView implements ClusterView {
                 .toList();
     }
 
+    private List<Integer> findEvaluatorIds(ZoneKey zone) {
+        return findRoute(zone).map(ZoneRoute::evaluatorIds).orElse(List.of());
+    }
+
     /** Fallbacks that are down, leaving or slow come last. */
     private ZoneRoute createRoute(ZoneKey zone, int coordinatorId) {
         Stream<Integer> fallbackIds =
@@ -257,11 +299,14 @@ public final class StateView implements ClusterView {
                                 .thenComparing(
                                         member -> member.getDraining() || member.getStopping() || member.getSlow()))
                         .map(Member::getNodeId);
-        return new ZoneRoute(
-                zone,
-                Stream.concat(Stream.of(coordinatorId).filter(members::containsKey), fallbackIds)
-                        .limit(MAX_ROUTE_LENGTH)
-                        .toList());
+        List<Integer> nodeIds = Stream.of(
+                        Stream.of(coordinatorId), Stream.ofNullable(secondEvaluatorIds.get(zone)), fallbackIds)
+                .flatMap(ids -> ids)
+                .filter(members::containsKey)
+                .distinct()
+                .limit(MAX_ROUTE_LENGTH)
+                .toList();
+        return new ZoneRoute(zone, nodeIds.stream().limit(2).toList(), nodeIds);
     }
 
     /** An {@link IdleFallbacks idle node} comes first, then other sites. The zones outside the US are nearly empty, so they are divided separately. */

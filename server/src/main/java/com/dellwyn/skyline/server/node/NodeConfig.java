@@ -49,6 +49,7 @@ public final class NodeConfig {
             .setStandbyLimitMb(MAX_STANDBY_LIMIT_MB)
             .setPolicy(ControlPolicy.newBuilder()
                     .setZoneTruckLimit(90_000)
+                    .setZoneReplicas(2)
                     .setZoneUtilizationLimit(0.85)
                     .setRegionSkewLimit(2)
                     .setPositionTtlSeconds(86_400)
@@ -233,6 +234,7 @@ public final class NodeConfig {
         }
         ControlPolicy policy = settings.getPolicy();
         requireRange("policy.zone_truck_limit", policy.getZoneTruckLimit(), 100, 1_000_000_000);
+        requireRange("policy.zone_replicas", policy.getZoneReplicas(), 1, 2);
         requireRange("policy.zone_utilization_limit", policy.getZoneUtilizationLimit(), 0.05, 100);
         requireRange("policy.position_ttl_seconds", policy.getPositionTtlSeconds(), 0, 1_000_000_000);
         requireRange("policy.tombstone_retention_seconds", policy.getTombstoneRetentionSeconds(), 0, 1_000_000_000);
