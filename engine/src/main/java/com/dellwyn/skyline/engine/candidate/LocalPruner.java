@@ -12,6 +12,7 @@ import com.dellwyn.skyline.engine.index.RowKind;
 import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import it.unimi.dsi.fastutil.floats.FloatArrays;
@@ -24,20 +25,20 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ships each truck of one equipment type to the zones for which it has no witness in its own partition. A
+ * Ships each truck of one selector to the zones for which it has no witness in its own partition. A
  * <em>scattered</em> cloud has none for most zones and is a witness for few, so it stays out of the fleet and reaches all.
  * A pruner without certificates, which the {@link PrunerBudget} may require, treats every truck as scattered.
  * Streams and scattered clouds use the slots of the partition. All other slots here are rows of a {@link RowMap}.
  */
 final class LocalPruner {
-    /** What makes two zones able to share a pruner. An empty equipment stands for all trucks. */
-    record Key(String equipment, boolean includesAntipode) {
+    /** What makes two zones able to share a pruner. */
+    record Key(TruckSelector selector, boolean includesAntipode) {
         boolean includesTruck(byte[] truck) {
-            return equipment.isEmpty() || equipment.equals(TruckRecord.getEquipment(truck));
+            return selector.matchesTruck(truck);
         }
 
         boolean isSecondary() {
-            return includesAntipode || !equipment.isEmpty();
+            return includesAntipode || !selector.selectsAll();
         }
     }
 
@@ -101,7 +102,7 @@ final class LocalPruner {
         this.hasCertificates = hasCertificates;
         this.key = key;
         this.streams = streams;
-        rows = new RowMap(!key.equipment().isEmpty());
+        rows = new RowMap(!key.selector().selectsAll());
         this.parallelism = parallelism;
         fleet = new CertifiedFleet(new Scope.Everywhere(key.includesAntipode()), parallelism);
         table = fleet.getTrucks();

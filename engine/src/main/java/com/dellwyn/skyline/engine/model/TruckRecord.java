@@ -134,7 +134,7 @@ public final class TruckRecord {
         return Arrays.copyOfRange(record, start, end);
     }
 
-    private static int getLabelOffset(byte[] record) {
+    static int getLabelOffset(byte[] record) {
         return getEquipmentOffset(record) + getEquipmentLength(record);
     }
 
@@ -155,9 +155,13 @@ public final class TruckRecord {
 
     /** Returns a hash of the id that is the same in every process. */
     public static int hashId(byte[] record) {
-        long hash = getIdLength(record);
-        for (int offset = ID_OFFSET; offset < ID_OFFSET + getIdLength(record); offset++) {
-            hash = HashCommon.mix(hash) + record[offset];
+        return hashBytes(record, ID_OFFSET, getIdLength(record));
+    }
+
+    static int hashBytes(byte[] bytes, int start, int length) {
+        long hash = length;
+        for (int offset = start; offset < start + length; offset++) {
+            hash = HashCommon.mix(hash) + bytes[offset];
         }
         return (int) HashCommon.murmurHash3(hash);
     }

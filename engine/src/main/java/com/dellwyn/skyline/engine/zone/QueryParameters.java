@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.model.TruckSelector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxSquaredChord only fixes within this count toward a probability; {@link Long#MAX_VALUE} for no limit
  * @param includesDetails whether a member is sent again when its record or the pickup changes
  * @param window the part of the answer that is sent, or null for all; it requires {@code includesDetails}
+ * @param selector selects among the zone's trucks, before dominance
  */
 public record QueryParameters(
         Point pickup,
@@ -20,7 +22,8 @@ public record QueryParameters(
         long worstCriteria,
         long maxSquaredChord,
         boolean includesDetails,
-        @Nullable Window window) {
+        @Nullable Window window,
+        TruckSelector selector) {
     /** Half of the tolerance of 1e-9, so that rounding can neither drop an exact tie nor admit a truck below it. */
     private static final double THRESHOLD_TOLERANCE = 5e-10;
 
@@ -34,6 +37,16 @@ public record QueryParameters(
     public QueryParameters(
             Point pickup, double threshold, long worstCriteria, long maxSquaredChord, boolean includesDetails) {
         this(pickup, threshold, worstCriteria, maxSquaredChord, includesDetails, null);
+    }
+
+    public QueryParameters(
+            Point pickup,
+            double threshold,
+            long worstCriteria,
+            long maxSquaredChord,
+            boolean includesDetails,
+            @Nullable Window window) {
+        this(pickup, threshold, worstCriteria, maxSquaredChord, includesDetails, window, TruckSelector.ALL);
     }
 
     /** Returns the lowest probability of a tracked truck. */

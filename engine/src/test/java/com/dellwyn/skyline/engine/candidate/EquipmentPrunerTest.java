@@ -9,6 +9,7 @@ import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
 import java.util.ArrayList;
@@ -97,7 +98,8 @@ final class EquipmentPrunerTest {
     }
 
     private LocalPruner createPruner(String equipment) {
-        return new LocalPruner(new LocalPruner.Key(equipment, false), trucks, Parallelism.NONE, true);
+        return new LocalPruner(
+                new LocalPruner.Key(TruckSelector.parse(equipment), false), trucks, Parallelism.NONE, true);
     }
 
     private void putTruck(int slot, byte @Nullable [] truck) {

@@ -203,7 +203,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
 
     private static void startStream(Leadership leadership, Subscription subscription, SubscribedZone zone) {
         leadership.submit(source -> source.subscribe(
-                subscription, Messages.toTile(zone.key().getTile()), zone.key().getEquipment(), zone.filters()::get));
+                subscription, Messages.toTile(zone.key().getTile()), zone.key().getSelector(), zone.filters()::get));
     }
 
     private final class CommandReceiver implements StreamObserver<SubscriptionCommands> {

@@ -75,7 +75,7 @@ public interface ClusterView {
     int findRegion(FacePoint position);
 
     /** Returns the route of a query. {@code queryHash} selects among the shards of a hot zone. */
-    ZoneRoute findZone(FacePoint pickup, String equipment, int queryHash);
+    ZoneRoute findZone(FacePoint pickup, String selector, int queryHash);
 
     /** Returns whether {@code nodeId} keeps {@code zone} warm after its last query. */
     boolean isZoneAssigned(ZoneKey zone, int nodeId);

@@ -22,7 +22,7 @@ public final class RowLimits {
     private static final int CANDIDATE_BYTES_PER_ROW_BYTE = 2;
     private static final int CANDIDATE_BYTES_PER_TRUCK = 300;
 
-    /** Left for zones and for the pruners of equipment names. Both adapt to less, so a failover may use it. */
+    /** Left for zones and for the pruners of selectors. Both adapt to less, so a failover may use it. */
     private static final int QUERY_BYTES_PER_LED_TRUCK = 500;
 
     private RowLimits() {}

@@ -104,7 +104,7 @@ public final class StateView implements ClusterView {
         return group.getMovingSinceVersion() == 0 ? getVoterNodeIds(group) : getHostNodeIds(group);
     }
 
-    /** Returns the coordinator of each shard of each zone, for the empty equipment. */
+    /** Returns the coordinator of each shard of each zone, for the empty selector. */
     public static List<ZoneAssignment> listAssignments(KdTree zoneMap) {
         return zoneMap.getLeaves().stream()
                 .flatMap(leaf -> IntStream.range(0, leaf.values().size())
@@ -225,18 +225,16 @@ public final class StateView implements ClusterView {
     }
 
     @Override
-    public ZoneRoute findZone(FacePoint pickup, String equipment, int queryHash) {
+    public ZoneRoute findZone(FacePoint pickup, String selector, int queryHash) {
         List<ZoneRoute> shardRoutes = getRoutes(zones.findLeaf(pickup));
         ZoneRoute route = shardRoutes.get(Math.floorMod(queryHash, shardRoutes.size()));
-        return equipment.isEmpty()
+        return selector.isEmpty()
                 ? route
                 : new ZoneRoute(
-                        route.zone().toBuilder().setEquipment(equipment).build(),
-                        route.evaluatorIds(),
-                        route.nodeIds());
+                        route.zone().toBuilder().setSelector(selector).build(), route.evaluatorIds(), route.nodeIds());
     }
 
-    /** Returns the route of each shard of {@code zone}, for the empty equipment. */
+    /** Returns the route of each shard of {@code zone}, for the empty selector. */
     public List<ZoneRoute> getRoutes(Leaf zone) {
         return routes.computeIfAbsent(
                 zone.tile(),
@@ -265,7 +263,7 @@ public final class StateView implements ClusterView {
         return Stream.concat(successorIds, fallbackId).distinct().toList();
     }
 
-    /** Returns the route of {@code zone} for the empty equipment, if the zone is in the current map. */
+    /** Returns the route of {@code zone} for the empty selector, if the zone is in the current map. */
     public Optional<ZoneRoute> findRoute(ZoneKey zone) {
         Tile tile = ZoneKeys.getTile(zone);
         Leaf leaf = zones.findLeaf(

@@ -3,18 +3,23 @@ package com.dellwyn.skyline.server.cluster;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 
 /** Conversions between zone keys and tiles, and the area in which most zones lie. */
 public final class ZoneKeys {
     public static final Tile CONTINENTAL_US = new Tile(0, -0.52, 0.52, -0.27, 0.27);
 
+    private static final int MAX_UNABBREVIATED_BYTES = 160;
+    private static final String DIGEST_PREFIX = " #";
+
     private ZoneKeys() {}
 
-    public static ZoneKey create(Tile tile, String equipment, int shard) {
+    public static ZoneKey create(Tile tile, String selector, int shard) {
         return ZoneKey.newBuilder()
                 .setTile(Messages.toBounds(tile))
-                .setEquipment(equipment)
+                .setSelector(selector)
                 .setShard(shard)
                 .build();
     }
@@ -34,10 +39,10 @@ public final class ZoneKeys {
 
     /** Returns whether the trucks of {@code zone} are enough to answer the queries of {@code other}. */
     public static boolean covers(ZoneKey zone, ZoneKey other) {
-        return zone.getEquipment().equals(other.getEquipment()) && contains(getTile(zone), getTile(other));
+        return zone.getSelector().equals(other.getSelector()) && contains(getTile(zone), getTile(other));
     }
 
-    /** Returns a name such as {@code 0:-0.5200..0.0312,-0.2700..0.2700/reefer#1}: face, u, v, equipment and shard. */
+    /** Returns a name such as {@code 0:-0.5200..0.0312,-0.2700..0.2700/reefer#1}: face, u, v, selector and shard. */
     public static String formatName(ZoneKey zone) {
         Tile tile = getTile(zone);
         return String.format(
@@ -48,8 +53,21 @@ public final class ZoneKeys {
                 tile.maxU(),
                 tile.minV(),
                 tile.maxV(),
-                zone.getEquipment().isEmpty() ? "" : "/" + zone.getEquipment(),
+                zone.getSelector().isEmpty() ? "" : "/" + abbreviateSelector(zone.getSelector()),
                 zone.getShard() == 0 ? "" : "#" + zone.getShard());
+    }
+
+    /** Returns {@code selector}, or a digest that identifies it if it is too long for a token, a load report or a log line. */
+    public static String abbreviateSelector(String selector) {
+        byte[] bytes = selector.getBytes(StandardCharsets.UTF_8);
+        return bytes.length <= MAX_UNABBREVIATED_BYTES
+                ? selector
+                : DIGEST_PREFIX + Hashing.sha256().hashBytes(bytes);
+    }
+
+    /** Returns whether {@code selector} is a digest, for which no zone can be loaded. */
+    public static boolean isAbbreviated(String selector) {
+        return selector.startsWith(DIGEST_PREFIX);
     }
 
     private static boolean contains(Tile outer, Tile inner) {

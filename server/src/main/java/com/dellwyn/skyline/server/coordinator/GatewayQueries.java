@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.server.model.Windows;
@@ -231,6 +232,7 @@ final class GatewayQueries {
                 spec.hasWindow()
                         ? Windows.toWindow(
                                 window.getOrderBy(), window.getScoreWeights(), window.getOffset(), window.getLimit())
-                        : null);
+                        : null,
+                TruckSelector.parse(spec.getSelector()));
     }
 }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.coordinator.log.CheckpointPacer;
 import com.dellwyn.skyline.server.coordinator.log.StandbyRegistry;
 import com.dellwyn.skyline.server.proto.ZoneKey;
@@ -17,11 +18,11 @@ import java.util.stream.Collectors;
 final class ZoneRegistry {
     private static final long UNASSIGNED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-    /** Equipment names are free text, so their zones cannot stay warm for ever. */
-    private static final long EQUIPMENT_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(10);
+    /** Selectors are free text, so their zones cannot stay warm for ever. */
+    private static final long SELECTOR_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(10);
 
-    /** Nor can any number of them: each name also costs memory in every partition, which no coordinator counts. */
-    private static final int MAX_WARM_EQUIPMENT_COUNT = 64;
+    /** Nor can any number of them: each also costs memory in every partition, which no coordinator counts. */
+    private static final int MAX_WARM_SELECTOR_COUNT = 64;
 
     /** A gateway that has lost its stream reopens its queries within this time. */
     private static final long MIN_EVICTION_IDLE_NS = TimeUnit.SECONDS.toNanos(2);
@@ -79,7 +80,17 @@ final class ZoneRegistry {
     }
 
     List<ZoneLoad> getLoads() {
-        return listZones().stream().map(ZoneActor::getLoad).toList();
+        return listZones().stream()
+                .map(ZoneActor::getLoad)
+                .map(ZoneRegistry::abbreviateKey)
+                .toList();
+    }
+
+    private static ZoneLoad abbreviateKey(ZoneLoad load) {
+        ZoneLoad.Builder builder = load.toBuilder();
+        builder.getZoneBuilder()
+                .setSelector(ZoneKeys.abbreviateSelector(load.getZone().getSelector()));
+        return builder.build();
     }
 
     /**
@@ -106,11 +117,11 @@ final class ZoneRegistry {
         if (isShortOfMemory(view)) {
             evictIdleZones();
         }
-        Set<String> warmEquipment = listRecentEquipment();
+        Set<String> warmSelectors = listRecentSelectors();
         for (Entry entry : List.copyOf(entries.values())) {
-            String equipment = entry.actor.getKey().getEquipment();
+            String selector = entry.actor.getKey().getSelector();
             boolean isEvictable =
-                    entry.actor.lacksMemory() || !(equipment.isEmpty() || warmEquipment.contains(equipment));
+                    entry.actor.lacksMemory() || !(selector.isEmpty() || warmSelectors.contains(selector));
             if (entry.actor.hasFailed() || isSuperseded(entry, view) || isExpired(entry, view, isEvictable)) {
                 stopZone(entry);
             }
@@ -162,15 +173,15 @@ final class ZoneRegistry {
                 && shared.standbys().isServedElsewhere(key);
     }
 
-    /** Returns the most recently used names of the idle zones that have trucks. */
-    private Set<String> listRecentEquipment() {
+    /** Returns the most recently used selectors of the idle zones that have trucks. */
+    private Set<String> listRecentSelectors() {
         return entries.values().stream()
                 .filter(entry -> entry.userCount == 0 && entry.actor.getLoad().getCandidateCount() > 0)
                 .sorted((left, right) -> Long.signum(right.lastUseNs - left.lastUseNs))
-                .map(entry -> entry.actor.getKey().getEquipment())
-                .filter(equipment -> !equipment.isEmpty())
+                .map(entry -> entry.actor.getKey().getSelector())
+                .filter(selector -> !selector.isEmpty())
                 .distinct()
-                .limit(MAX_WARM_EQUIPMENT_COUNT)
+                .limit(MAX_WARM_SELECTOR_COUNT)
                 .collect(Collectors.toSet());
     }
 
@@ -179,8 +190,8 @@ final class ZoneRegistry {
         long idleNs = entry.userCount > 0 ? 0 : services.runtime().getMonotonicNs() - entry.lastUseNs;
         boolean staysWarm = !isEvictable
                 && view.isZoneAssigned(key, services.nodeId())
-                && (key.getEquipment().isEmpty()
-                        || (idleNs <= EQUIPMENT_TIMEOUT_NS
+                && (key.getSelector().isEmpty()
+                        || (idleNs <= SELECTOR_TIMEOUT_NS
                                 && entry.actor.getLoad().getCandidateCount() > 0));
         boolean isAbandoned = entry.userCount == 0
                 && entry.actor.getState() == ZoneState.WAITING

@@ -200,7 +200,7 @@ final class FanOutBenchmark extends CoordinatorGrpc.CoordinatorImplBase {
 
     /** The equipment of a query names its zone. */
     private ZoneFrames answerOpening(OpenQuery open, List<Map<Long, Integer>> revisionsByZone) {
-        int zone = Integer.parseInt(open.getZone().getEquipment());
+        int zone = Integer.parseInt(open.getZone().getSelector());
         boolean isNew = revisionsByZone.get(zone).put(open.getQueryKey(), open.getRevision()) == null;
         QueryDelta.Builder delta = createDelta(open.getQueryKey(), open.getRevision(), isNew ? ANSWER : MOVE_DELTA);
         return ZoneFrames.newBuilder()

@@ -92,7 +92,7 @@ final class GatewayFixture implements AutoCloseable {
             return new ZoneRoute(
                     ZoneKey.newBuilder()
                             .setTile(Messages.toBounds(tile))
-                            .setEquipment(equipment)
+                            .setSelector(equipment)
                             .build(),
                     nodeIds);
         }

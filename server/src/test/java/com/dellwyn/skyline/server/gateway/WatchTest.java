@@ -152,7 +152,7 @@ class WatchTest {
 
         waitUntilAsserted(() -> assertThat(coordinator.receivedOpenings).isNotEmpty());
         OpenQuery open = coordinator.receivedOpenings.getFirst();
-        assertThat(open.getZone().getEquipment()).isEqualTo("dry_van");
+        assertThat(open.getZone().getSelector()).isEqualTo("dry_van");
         assertThat(open.getSpec().toString()).isEqualToIgnoringWhitespace("""
                         lat_e7: 450000000 lon_e7: -960000000 threshold: 0.3 include_details: true
                         max_distance_miles: 250.0 max_price: 2000 min_rating: 450 min_hours: 800""");
@@ -177,7 +177,7 @@ class WatchTest {
         client.sendText("{\"move\": {\"query_id\": \"q\", " + moveFields + "}}");
         waitUntilAsserted(() -> {
             OpenQuery open = coordinator.receivedOpenings.getLast();
-            assertThat(open.getZone().getEquipment()).isEqualTo(equipment);
+            assertThat(open.getZone().getSelector()).isEqualTo(equipment);
             assertThat(open.getSpec().toString())
                     .isEqualToIgnoringWhitespace("lat_e7: 450000000 lon_e7: -960000000 threshold: 0.3 " + limits);
         });

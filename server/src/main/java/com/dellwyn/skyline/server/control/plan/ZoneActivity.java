@@ -31,7 +31,7 @@ final class ZoneActivity {
         }
     }
 
-    /** Returns the loads of all shards and equipment types of a zone. */
+    /** Returns the loads of all shards and selectors of a zone. */
     List<ZoneLoad> getLoads(Tile tile) {
         return loadsByTile.getOrDefault(tile, List.of());
     }

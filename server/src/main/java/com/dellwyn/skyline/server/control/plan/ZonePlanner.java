@@ -141,7 +141,7 @@ final class ZonePlanner {
                             && observation.mayTakeWork(nodeId)
                             && pacer.hasCooledDown(nodeId),
                     (nodeId, tile) -> !isLagging(nodeId)
-                            || findWarmEquipment(tile, activity).isEmpty(),
+                            || findWarmSelectors(tile, activity).isEmpty(),
                     shortages::isOngoing);
         }
         return startTransition(balancer.buildMap(), activity);
@@ -161,7 +161,7 @@ final class ZonePlanner {
         Set<Leaf> currentLeaves = Set.copyOf(view.getZoneMap().getLeaves());
         Predicate<Leaf> isMisplaced = leaf -> !currentLeaves.contains(leaf)
                 && leaf.values().stream().anyMatch(this::isLagging)
-                && !findWarmEquipment(leaf.tile(), activity).isEmpty();
+                && !findWarmSelectors(leaf.tile(), activity).isEmpty();
         if (resizedZones.getLeaves().stream().noneMatch(isMisplaced)) {
             return Optional.of(resizedZones);
         }
@@ -189,7 +189,7 @@ final class ZonePlanner {
         return resizedZones.getLeaves().stream()
                 .anyMatch(leaf -> !currentLeaves.contains(leaf)
                         && !leaf.values().stream().allMatch(this::acceptsSuccessors)
-                        && !findWarmEquipment(leaf.tile(), activity).isEmpty());
+                        && !findWarmSelectors(leaf.tile(), activity).isEmpty());
     }
 
     private boolean acceptsSuccessors(int nodeId) {
@@ -223,10 +223,10 @@ final class ZonePlanner {
         Set<ZoneAssignment> currentAssignments = Set.copyOf(StateView.listAssignments(view.getZoneMap()));
         List<ZoneAssignment> warmingZones = StateView.listAssignments(nextZones).stream()
                 .filter(assignment -> !currentAssignments.contains(assignment))
-                .flatMap(assignment -> findWarmEquipment(ZoneKeys.getTile(assignment.getZone()), activity).stream()
-                        .map(equipment -> StateView.createAssignment(
+                .flatMap(assignment -> findWarmSelectors(ZoneKeys.getTile(assignment.getZone()), activity).stream()
+                        .map(selector -> StateView.createAssignment(
                                 assignment.getZone().toBuilder()
-                                        .setEquipment(equipment)
+                                        .setSelector(selector)
                                         .build(),
                                 assignment.getNodeId())))
                 .toList();
@@ -270,15 +270,16 @@ final class ZonePlanner {
     }
 
     /**
-     * Returns the equipment types for which a current zone that overlaps {@code tile} is warm. A zone that lacks memory has no
+     * Returns the selectors for which a current zone that overlaps {@code tile} is warm. A zone that lacks memory has no
      * answers to hand over, and only its parts may fit, so it is resized like a cold one.
      */
-    private List<String> findWarmEquipment(Tile tile, ZoneActivity activity) {
+    private List<String> findWarmSelectors(Tile tile, ZoneActivity activity) {
         return findOverlappingZones(tile)
                 .map(Leaf::tile)
                 .flatMap(other ->
                         activity.getLoads(other).stream().filter(load -> !load.getLacksMemory() || other.equals(tile)))
-                .map(load -> load.getZone().getEquipment())
+                .map(load -> load.getZone().getSelector())
+                .filter(selector -> !ZoneKeys.isAbbreviated(selector))
                 .distinct()
                 .toList();
     }

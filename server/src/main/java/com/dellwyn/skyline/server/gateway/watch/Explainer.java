@@ -40,7 +40,7 @@ final class Explainer {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             GetTruckResponse read = latest;
             if (!request.hasThreshold()) {
-                requireEquipment(read.getTruck(), definition.equipment());
+                requireEquipment(read.getTruck(), definition.selector().getEquipment());
             }
             Cut requiredCut = Cut.create(
                     confirmed.getPartitionCount(),
@@ -48,11 +48,11 @@ final class Explainer {
                             Math.max(minCut.getSequence(partition), confirmed.getSequence(partition)),
                             partition == read.getPartition() ? read.getSequence() : 0));
             ExplainResponse response;
-            services.equipmentQuota().acquireName(definition.equipment());
+            QueryDefinition admitted = services.selectorQuota().acquireSelector(definition);
             try {
-                response = explainRecord(definition, read.getTruck(), requiredCut);
+                response = explainRecord(admitted, read.getTruck(), requiredCut);
             } finally {
-                services.equipmentQuota().releaseName(definition.equipment());
+                services.selectorQuota().releaseSelector(admitted);
             }
             latest = fleet.getTruck(request.getTruckId()).join();
             if (latest.getVersion() == read.getVersion()) {
@@ -67,7 +67,7 @@ final class Explainer {
 
     private ExplainResponse completeResponse(
             ExplainResponse.Builder response, QueryDefinition definition, boolean hasThreshold, Cut confirmed) {
-        if (!hasEquipment(response.getTruck(), definition.equipment())) {
+        if (!hasEquipment(response.getTruck(), definition.selector().getEquipment())) {
             response.setProbability(0).addExclusions("equipment");
         }
         if (response.getTruck().hasAvailable() && !response.getTruck().getAvailable()) {
@@ -88,7 +88,8 @@ final class Explainer {
     }
 
     private ExplainResponse explainRecord(QueryDefinition definition, Truck truck, Cut minCut) {
-        ClusterView.ZoneRoute route = services.views().get().findZone(definition.pickup(), definition.equipment(), 0);
+        ClusterView.ZoneRoute route =
+                services.views().get().findZone(definition.pickup(), definition.getZoneSelector(), 0);
         ExplainRecordRequest request = ExplainRecordRequest.newBuilder()
                 .setZone(route.zone())
                 .setSpec(definition.spec())

@@ -109,6 +109,11 @@ final class Query {
         shardHash = session.getRuntime().getRandom().nextInt(Integer.MAX_VALUE);
     }
 
+    /** Counts the query in {@code quota}, which may choose how its selector is served. Call it before the query is routed. */
+    void acquireSelector(SelectorQuota quota) {
+        definition = quota.acquireSelector(definition);
+    }
+
     /** Declares the answer that the client holds from an earlier stream. Call it before the query is routed. */
     void setHeldAnswer(@Nullable ResumeToken token, Cut cut) {
         heldToken = token;
@@ -122,17 +127,7 @@ final class Query {
     /** Returns the client's answer, or null if no zone of the latest revision can lead on from it. */
     @Nullable
     ResumePoint createResumePoint() {
-        return heldToken == null
-                        || !heldToken.getEquipment().equals(definition.equipment())
-                        || heldToken.getSpec().hasWindow() != definition.spec().hasWindow()
-                        || heldToken.getSpec().getIncludeDetails()
-                                != definition.spec().getIncludeDetails()
-                ? null
-                : ResumePoint.newBuilder()
-                        .setSpec(heldToken.getSpec())
-                        .addAllCut(heldCut.toList())
-                        .setWindowDigest(heldToken.getWindowDigest())
-                        .build();
+        return heldToken == null ? null : ResumeTokens.createResumePoint(heldToken, heldCut, definition);
     }
 
     /** Returns whether {@code opening} is a relocation that can wait until its zone is able to resume the held answer. */

@@ -6,27 +6,33 @@ import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.model.TruckSelector;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.model.Equipment;
 import com.dellwyn.skyline.server.model.Quantity;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 
 /** A validated query. The factories throw INVALID_ARGUMENT. */
-record QueryDefinition(QuerySpec spec, String equipment, FacePoint pickup) {
+record QueryDefinition(QuerySpec spec, TruckSelector selector, String selectorId, FacePoint pickup) {
     private static final double MIN_THRESHOLD = 1e-6;
 
     /** Exceeds half of the Earth's circumference. */
     private static final double MAX_DISTANCE_MILES = 100_000;
 
-    private QueryDefinition(QuerySpec.Builder spec, String equipment) {
-        this(spec.build(), equipment, FacePoint.fromE7(spec.getLatE7(), spec.getLonE7()));
+    private QueryDefinition(QuerySpec.Builder spec, TruckSelector selector) {
+        this(
+                spec.build(),
+                selector,
+                ZoneKeys.abbreviateSelector(selector.getText()),
+                FacePoint.fromE7(spec.getLatE7(), spec.getLonE7()));
     }
 
     static QueryDefinition parse(Subscribe request) {
         QuerySpec.Builder spec = QuerySpec.newBuilder().setIncludeDetails(request.getIncludeDetails());
         setPickup(spec, request.getPickup());
         requirePresent(request.hasThreshold(), "threshold", "[1E-6, 1]");
-        return new QueryDefinition(spec, "")
+        return new QueryDefinition(spec, TruckSelector.ALL)
                 .applyMove(MessageFields.copyCommonFields(request, Move.newBuilder())
                         .build());
     }
@@ -35,7 +41,7 @@ record QueryDefinition(QuerySpec spec, String equipment, FacePoint pickup) {
     static QueryDefinition parse(ExplainRequest request) {
         QuerySpec.Builder spec = QuerySpec.newBuilder();
         setPickup(spec, request.getPickup());
-        return new QueryDefinition(spec, "")
+        return new QueryDefinition(spec, TruckSelector.ALL)
                 .applyMove(MessageFields.copyCommonFields(request, Move.newBuilder())
                         .build());
     }
@@ -54,7 +60,13 @@ record QueryDefinition(QuerySpec spec, String equipment, FacePoint pickup) {
         setLimits(moved, move);
         WindowParser.applyMove(moved, move);
         boolean keepsEquipment = !move.hasEquipment() && !move.getClearLimits();
-        return new QueryDefinition(moved, keepsEquipment ? equipment : Equipment.normalize(move.getEquipment()));
+        return new QueryDefinition(
+                moved, keepsEquipment ? selector : TruckSelector.parse(Equipment.normalize(move.getEquipment())));
+    }
+
+    /** Returns the selector in the key of the query's zone. */
+    String getZoneSelector() {
+        return selector.getText();
     }
 
     private static void setLimits(QuerySpec.Builder spec, Move move) {

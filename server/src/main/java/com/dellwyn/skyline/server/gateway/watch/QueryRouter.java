@@ -143,7 +143,7 @@ final class QueryRouter {
 
     private ClusterView.ZoneRoute findRoute(Query query) {
         QueryDefinition definition = query.getDefinition();
-        return services.views().get().findZone(definition.pickup(), definition.equipment(), query.shardHash);
+        return services.views().get().findZone(definition.pickup(), definition.getZoneSelector(), query.shardHash);
     }
 
     /**

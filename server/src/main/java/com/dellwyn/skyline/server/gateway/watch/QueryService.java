@@ -68,7 +68,7 @@ public final class QueryService implements AutoCloseable {
                 new WatchedZones(),
                 new Readiness(runtime.getMonotonicNs()),
                 new WatchMetrics(registry, freshness),
-                new EquipmentQuota(isFleetEquipment, runtime::getMonotonicNs),
+                new SelectorQuota(isFleetEquipment, runtime::getMonotonicNs),
                 new StreamBudget(maxUnsentBytes, runtime.getMonotonicNs()),
                 maxQueriesPerStream);
         registry.gauge("skyline.gateway.unsent.bytes", services.streamBudget(), StreamBudget::getHeldByteCount);

@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.server.model.Statuses;
+import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.ResumePoint;
 import com.dellwyn.skyline.server.proto.ResumeToken;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.StatusRuntimeException;
@@ -17,9 +19,24 @@ final class ResumeTokens {
     static ResumeToken createToken(QueryDefinition definition, int shardHash) {
         return ResumeToken.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
-                .setSpec(definition.spec())
-                .setEquipment(definition.equipment())
+                .setSpec(definition.spec().toBuilder().clearSelector())
+                .setSelectorId(definition.selectorId())
                 .setShardHash(shardHash)
+                .build();
+    }
+
+    /** Returns the answer that {@code token} names at {@code cut}, or null if no zone of {@code definition} can lead on from it. */
+    static @Nullable ResumePoint createResumePoint(ResumeToken token, Cut cut, QueryDefinition definition) {
+        QuerySpec spec = definition.spec();
+        if (!token.getSelectorId().equals(definition.selectorId())
+                || token.getSpec().hasWindow() != spec.hasWindow()
+                || token.getSpec().getIncludeDetails() != spec.getIncludeDetails()) {
+            return null;
+        }
+        return ResumePoint.newBuilder()
+                .setSpec(token.getSpec().toBuilder().setSelector(spec.getSelector()))
+                .addAllCut(cut.toList())
+                .setWindowDigest(token.getWindowDigest())
                 .build();
     }
 

@@ -16,7 +16,7 @@ record WatchServices(
         WatchedZones watchedZones,
         Readiness readiness,
         WatchMetrics metrics,
-        EquipmentQuota equipmentQuota,
+        SelectorQuota selectorQuota,
         StreamBudget streamBudget,
         int maxQueriesPerStream) {
     long getMonotonicNs() {

@@ -168,9 +168,9 @@ public final class WatchSession {
         }
     }
 
-    /** Throws RESOURCE_EXHAUSTED, and changes nothing, if the query's equipment exceeds the quota. */
+    /** Throws RESOURCE_EXHAUSTED, and changes nothing, if the query's selector exceeds the quota. */
     void addQuery(Query query, OpeningWindow.Priority priority) {
-        services.equipmentQuota().acquireName(query.getDefinition().equipment());
+        query.acquireSelector(services.selectorQuota());
         query.sessionIndex = queries.size();
         queries.add(query);
         queriesById.put(query.id, query);
@@ -394,9 +394,9 @@ public final class WatchSession {
 
     private void moveQuery(Move move) {
         Query query = getQuery(move.getQueryId());
-        QueryDefinition definition = query.getDefinition().applyMove(move);
-        services.equipmentQuota().acquireName(definition.equipment());
-        services.equipmentQuota().releaseName(query.getDefinition().equipment());
+        QueryDefinition definition =
+                services.selectorQuota().acquireSelector(query.getDefinition().applyMove(move));
+        services.selectorQuota().releaseSelector(query.getDefinition());
         query.moveTo(definition);
         router.routeQuery(query, OpeningWindow.Priority.INTERACTIVE);
     }
@@ -427,6 +427,6 @@ public final class WatchSession {
         }
         unflushedQueryCount = Math.min(unflushedQueryCount, queries.size());
         services.metrics().queryCount.decrementAndGet();
-        services.equipmentQuota().releaseName(query.getDefinition().equipment());
+        services.selectorQuota().releaseSelector(query.getDefinition());
     }
 }

@@ -296,7 +296,7 @@ final class ZonePlanningTest {
             ZoneRoute route = view.findZone(pickup, "reefer", random.nextInt());
 
             assertThat(ZoneKeys.getTile(route.zone()).contains(pickup)).isTrue();
-            assertThat(route.zone().getEquipment()).isEqualTo("reefer");
+            assertThat(route.zone().getSelector()).isEqualTo("reefer");
             assertThat(route.nodeIds())
                     .hasSize(5)
                     .isEqualTo(view.findZone(pickup, "", 0).nodeIds());

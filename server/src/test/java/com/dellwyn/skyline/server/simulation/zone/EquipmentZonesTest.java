@@ -66,7 +66,7 @@ final class EquipmentZonesTest {
             simulation.runFor(Duration.ofSeconds(10));
 
             assertThat(owner.coordinator.getLoads())
-                    .extracting(load -> load.getZone().getEquipment())
+                    .extracting(load -> load.getZone().getSelector())
                     .containsExactlyElementsOf(NAMES.subList(NAMES.size() - 64, NAMES.size()));
         }
     }

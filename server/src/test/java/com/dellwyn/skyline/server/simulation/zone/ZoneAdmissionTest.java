@@ -97,7 +97,7 @@ final class ZoneAdmissionTest {
         assertThat(recorder.lastDeltas)
                 .hasEntrySatisfying(2L, delta -> assertThat(delta.getReset()).isTrue());
         assertThat(node.coordinator.getLoads())
-                .extracting(load -> load.getZone().getEquipment())
+                .extracting(load -> load.getZone().getSelector())
                 .containsExactly("name1", "name2");
     }
 
@@ -145,7 +145,7 @@ final class ZoneAdmissionTest {
         var _ = startNode(2, 1L << 30);
         ZoneNode successor = startNode(3, 10 << 20);
         OpenQuery.Builder opening = createOpening(0);
-        opening.getZoneBuilder().clearEquipment();
+        opening.getZoneBuilder().clearSelector();
         GatewayModel.startCall(network.createChannels(new SimulatedProcess(simulation, 4)), 2, new Recorder())
                 .sendMessage(QueryCommands.newBuilder()
                         .addCommands(QueryCommand.newBuilder().setOpen(opening))
@@ -188,7 +188,7 @@ final class ZoneAdmissionTest {
             return message;
         });
         OpenQuery.Builder opening = createOpening(0);
-        opening.getZoneBuilder().clearEquipment();
+        opening.getZoneBuilder().clearSelector();
         Recorder client = new Recorder();
 
         GatewayModel.startCall(network.createChannels(new SimulatedProcess(simulation, 4)), 2, client)
@@ -269,7 +269,7 @@ final class ZoneAdmissionTest {
 
     private Recorder openUnfilteredQuery(int nodeId) {
         OpenQuery.Builder opening = createOpening(0);
-        opening.getZoneBuilder().clearEquipment();
+        opening.getZoneBuilder().clearSelector();
         Recorder client = new Recorder();
         GatewayModel.startCall(network.createChannels(new SimulatedProcess(simulation, 4)), nodeId, client)
                 .sendMessage(QueryCommands.newBuilder()

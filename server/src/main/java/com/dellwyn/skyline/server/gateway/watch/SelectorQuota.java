@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  * keep another index. Such a name counts while a query uses it and for {@link #RETENTION} afterwards, as long as its
  * empty zones stay loaded. It never displaces a name of the fleet. Thread-safe.
  */
-final class EquipmentQuota {
+final class SelectorQuota {
     static final int MAX_NAME_COUNT = 64;
     static final Duration RETENTION = Duration.ofSeconds(10);
 
@@ -27,9 +27,18 @@ final class EquipmentQuota {
     private final Map<String, Usage> usageByName = new HashMap<>();
 
     /** {@code isFleetEquipment} must accept a bounded number of names. */
-    EquipmentQuota(Predicate<String> isFleetEquipment, LongSupplier nanoClock) {
+    SelectorQuota(Predicate<String> isFleetEquipment, LongSupplier nanoClock) {
         this.isFleetEquipment = isFleetEquipment;
         this.nanoClock = nanoClock;
+    }
+
+    QueryDefinition acquireSelector(QueryDefinition definition) {
+        acquireName(definition.getZoneSelector());
+        return definition;
+    }
+
+    void releaseSelector(QueryDefinition definition) {
+        releaseName(definition.getZoneSelector());
     }
 
     /** Counts a query until {@link #releaseName}, or throws RESOURCE_EXHAUSTED if the name is one too many. */

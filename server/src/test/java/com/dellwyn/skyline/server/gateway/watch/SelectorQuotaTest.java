@@ -5,32 +5,32 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
-class EquipmentQuotaTest {
+class SelectorQuotaTest {
     private long nowNanos;
-    private final EquipmentQuota quota = new EquipmentQuota("dry_van"::equals, () -> nowNanos);
+    private final SelectorQuota quota = new SelectorQuota("dry_van"::equals, () -> nowNanos);
 
     @Test
     void nameCountsWhileAQueryUsesItAndForTheRetentionAfterwards() {
-        for (int index = 0; index < EquipmentQuota.MAX_NAME_COUNT; index++) {
+        for (int index = 0; index < SelectorQuota.MAX_NAME_COUNT; index++) {
             quota.acquireName("type_" + index);
         }
         quota.acquireName("");
         quota.acquireName("type_0");
         quota.releaseName("type_0");
-        nowNanos += EquipmentQuota.RETENTION.toNanos() + 1;
+        nowNanos += SelectorQuota.RETENTION.toNanos() + 1;
         assertRefused("reefer");
 
         quota.releaseName("type_0");
         assertRefused("reefer");
 
-        nowNanos += EquipmentQuota.RETENTION.toNanos() + 1;
+        nowNanos += SelectorQuota.RETENTION.toNanos() + 1;
         assertThatCode(() -> quota.acquireName("reefer")).doesNotThrowAnyException();
         assertRefused("flatbed");
     }
 
     @Test
     void unusedNamesDoNotLockOutThoseOfTheFleet() {
-        for (int index = 0; index < EquipmentQuota.MAX_NAME_COUNT; index++) {
+        for (int index = 0; index < SelectorQuota.MAX_NAME_COUNT; index++) {
             quota.acquireName("unused_" + index);
         }
 
