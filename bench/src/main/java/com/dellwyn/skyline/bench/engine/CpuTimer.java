@@ -14,10 +14,15 @@ final class CpuTimer {
     private final LongAdder totalNanos = new LongAdder();
     private final LongAccumulator maxNanos = new LongAccumulator(Math::max, 0);
 
-    void timeTask(Runnable task) {
+    /** Runs {@code task}, and returns the CPU time that it took on this thread. */
+    static long measureNanos(Runnable task) {
         long startNanos = THREADS.getCurrentThreadCpuTime();
         task.run();
-        long nanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+        return THREADS.getCurrentThreadCpuTime() - startNanos;
+    }
+
+    void timeTask(Runnable task) {
+        long nanos = measureNanos(task);
         totalNanos.add(nanos);
         maxNanos.accumulate(nanos);
     }

@@ -1,11 +1,13 @@
 package com.dellwyn.skyline.bench.engine;
 
 import com.dellwyn.skyline.engine.certificate.Parallelism;
-import java.util.function.IntConsumer;
+import com.dellwyn.skyline.server.model.PoolParallelism;
+import java.util.Arrays;
 
 /**
- * Runs a step on one thread, and derives from the CPU time of its tasks how long it would take on idle cores. Unlike a
- * wall-clock time, that does not depend on the machine's other load. Not thread-safe.
+ * Runs a step on one thread, and derives from the CPU time of its tasks how long it would take on idle cores, with the
+ * workers that {@link PoolParallelism} would add. Unlike a wall-clock time, that does not depend on the machine's other
+ * load. Not thread-safe.
  */
 final class SpanTimer implements Parallelism {
     private static final int CORE_COUNT = 8;
@@ -17,36 +19,39 @@ final class SpanTimer implements Parallelism {
      */
     record Cost(double cpuSeconds, double spanSeconds) {}
 
-    private double savedSeconds;
+    private long savedNs;
 
     Cost timeStep(Runnable step) {
-        savedSeconds = 0;
-        double seconds = measureSeconds(step);
-        return new Cost(seconds, seconds - savedSeconds);
+        savedNs = 0;
+        long cpuNs = CpuTimer.measureNanos(step);
+        return new Cost(cpuNs / 1e9, (cpuNs - savedNs) / 1e9);
     }
 
     @Override
-    public void runAll(int taskCount, IntConsumer task) {
-        double totalSeconds = 0;
-        double maxSeconds = 0;
-        for (int index = 0; index < taskCount; index++) {
+    public void runTasks(int taskCount, int workerLimit, Task task) {
+        long[] endsNs = new long[Math.min(workerLimit, CORE_COUNT)];
+        for (int index = 0, ownCount = 0, workerCount = 1; index < taskCount; index++) {
+            int worker = findEarliestWorker(endsNs, workerCount);
             int taskIndex = index;
-            double seconds = measureSeconds(() -> task.accept(taskIndex));
-            totalSeconds += seconds;
-            maxSeconds = Math.max(maxSeconds, seconds);
+            long taskNs = CpuTimer.measureNanos(() -> task.run(worker, taskIndex));
+            endsNs[worker] += taskNs;
+            savedNs += taskNs;
+            if (worker == 0) {
+                long remainingNs = endsNs[0] / ++ownCount * (taskCount - index - 1);
+                int usefulCount = Math.min(endsNs.length, PoolParallelism.countUsefulWorkers(endsNs[0], remainingNs));
+                for (; workerCount < usefulCount; workerCount++) {
+                    endsNs[workerCount] = endsNs[0];
+                }
+            }
         }
-        savedSeconds += totalSeconds - Math.max(maxSeconds, totalSeconds / CORE_COUNT);
+        savedNs -= Arrays.stream(endsNs).max().orElseThrow();
     }
 
-    /** As in a zone that takes over. */
-    @Override
-    public boolean sharesSmallBatches() {
-        return true;
-    }
-
-    private static double measureSeconds(Runnable task) {
-        CpuTimer timer = new CpuTimer();
-        timer.timeTask(task);
-        return timer.drainSeconds();
+    private static int findEarliestWorker(long[] endsNs, int workerCount) {
+        int earliest = 0;
+        for (int worker = 1; worker < workerCount; worker++) {
+            earliest = endsNs[worker] < endsNs[earliest] ? worker : earliest;
+        }
+        return earliest;
     }
 }

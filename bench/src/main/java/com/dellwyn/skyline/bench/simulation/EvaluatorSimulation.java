@@ -14,9 +14,7 @@ import com.dellwyn.skyline.server.model.Messages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.IntConsumer;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,16 +61,11 @@ public final class EvaluatorSimulation {
                         0,
                         6_000,
                         isDense ? pick(4, 40, 640) : 16);
-        Parallelism parallelism = new Parallelism() {
-            /** The reverse order shows a task that depends on an earlier one. */
-            @Override
-            public void runAll(int taskCount, IntConsumer task) {
-                IntStream.range(0, taskCount).forEach(index -> task.accept(taskCount - 1 - index));
-            }
-
-            @Override
-            public boolean sharesSmallBatches() {
-                return true;
+        // The reverse order shows a task that depends on an earlier one, and the workers show a state that is not
+        // merged.
+        Parallelism parallelism = (taskCount, workerLimit, task) -> {
+            for (int index = taskCount - 1; index >= 0; index--) {
+                task.run((index + taskCount) % Math.min(3, workerLimit), index);
             }
         };
         evaluator = new ZoneEvaluator(tile, parallelism, limits);

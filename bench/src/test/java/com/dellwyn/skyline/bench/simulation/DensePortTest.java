@@ -26,9 +26,8 @@ class DensePortTest {
     private static final double PORT_DEGREES = 0.015;
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final ZoneEvaluator evaluator = new ZoneEvaluator(
-            new Tile(0, -0.02, 0.02, -0.02, 0.02),
-            (taskCount, task) -> IntStream.range(0, taskCount).parallel().forEach(task));
+    private final ZoneEvaluator evaluator =
+            new ZoneEvaluator(new Tile(0, -0.02, 0.02, -0.02, 0.02), new EagerParallelism());
     private final Oracle oracle = new Oracle();
     private final List<SimulatedQuery> queries = new ArrayList<>();
     private final List<QueryMove> moves = new ArrayList<>();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.bench.oracle.Oracle;
-import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.zone.Query;
@@ -12,32 +11,24 @@ import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulation's batches are too small to be shared among threads, so these are large. */
 class SharedBatchTest {
     private static final int ID_COUNT = 12_000;
     private static final int ROUND_COUNT = 4;
 
-    private int sharedPhaseCount;
-
     @ParameterizedTest
-    @CsvSource({"1500, false", "400, true"})
-    void answersAreExactWhenThreadsShareABatch(int batchUpdateCount, boolean sharesSmallBatches) {
-        int totalSharedPhaseCount = LongStream.rangeClosed(1, 3)
-                .mapToInt(seed -> runSeed(seed, batchUpdateCount, sharesSmallBatches))
-                .sum();
-
-        assertThat(totalSharedPhaseCount).isGreaterThan(2 * ROUND_COUNT);
+    @ValueSource(ints = {1500, 400})
+    void answersAreExactWhenThreadsShareABatch(int batchUpdateCount) {
+        LongStream.rangeClosed(1, 3).forEach(seed -> runSeed(seed, batchUpdateCount));
     }
 
-    /** Returns how many phases of the batches after the snapshot were shared. */
-    private int runSeed(long seed, int batchUpdateCount, boolean sharesSmallBatches) {
+    private void runSeed(long seed, int batchUpdateCount) {
         SplittableRandom random = new SplittableRandom(seed);
         Scenario scenario = Stream.generate(() -> new Scenario(random))
                 .filter(Scenario::isSparse)
@@ -47,18 +38,7 @@ class SharedBatchTest {
         Fix fix = scenario.drawTruck("sample").getFixes(0);
         Tile tile = Tile.coverFace(FacePoint.fromE7((int) (fix.getLat() * 1e7), (int) (fix.getLon() * 1e7))
                 .face());
-        Parallelism threads = new Parallelism() {
-            @Override
-            public void runAll(int taskCount, IntConsumer task) {
-                sharedPhaseCount += taskCount > 1 ? 1 : 0;
-                IntStream.range(0, taskCount).parallel().forEach(task);
-            }
-
-            @Override
-            public boolean sharesSmallBatches() {
-                return sharesSmallBatches;
-            }
-        };
+        EagerParallelism threads = new EagerParallelism();
         logs.commitUpdates(2 * ID_COUNT);
         var linked = new LinkedZone(tile, logs, threads);
         Zone zone = linked.zone;
@@ -68,10 +48,9 @@ class SharedBatchTest {
                 .mapToObj(
                         index -> new SimulatedQuery(zone, scenario.drawQuery(tile, "", index % 5 == 0), openings::add))
                 .toList();
-        sharedPhaseCount = 0;
+        threads.drainQueuedWorkerCount();
         zone.openQueries(openings);
-        assertThat(sharedPhaseCount).isOne();
-        sharedPhaseCount = 0;
+        assertThat(threads.drainQueuedWorkerCount()).isPositive();
 
         for (int round = 0; round < ROUND_COUNT; round++) {
             logs.commitUpdates(batchUpdateCount);
@@ -82,6 +61,6 @@ class SharedBatchTest {
             moved.verifyAnswer(oracle);
         }
 
-        return sharedPhaseCount;
+        assertThat(threads.drainQueuedWorkerCount()).isGreaterThan(ROUND_COUNT);
     }
 }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.certificate.PerWorker;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,11 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  */
 final class ChangeLog {
     private static final int RETAINED_CAPACITY = 1 << 15;
-    private static final int MIN_CHANGES_PER_TASK = 200_000;
-    /** No queries share these, and each needs a look-up of the value that was last sent. */
-    private static final int MIN_DENSE_RESULTS_PER_TASK = 8_192;
-
-    private static final int MAX_TASK_COUNT = 16;
+    private static final int QUERIES_PER_TASK = 16;
     private static final int RANGE_SIZE = IntervalIndex.RANGE_SIZE;
 
     /** The index of a change that no other query shares, and its encoding with an id of ordinary length. */
@@ -66,23 +63,17 @@ final class ChangeLog {
 
     /** Sends and clears the changes and the results of {@code dense}, for the queries without a window. Must precede the publication of the trucks and the owners. */
     void sendChanges(
-            DenseDelegate dense, TruckOwners owners, Query[] queries, AnswerWriter writer, Parallelism parallelism) {
+            DenseDelegate dense,
+            TruckOwners owners,
+            Query[] queries,
+            PerWorker<AnswerWriter> writers,
+            Parallelism parallelism) {
         ChangeFanOut fanOut = new ChangeFanOut(this, dense, owners, queries);
-        int taskCount = Math.clamp(
-                changeCount / MIN_CHANGES_PER_TASK + dense.getResultCount() / MIN_DENSE_RESULTS_PER_TASK,
-                1,
-                MAX_TASK_COUNT);
-        parallelism.runAll(
-                taskCount,
-                task -> fanOut.sendChanges(
-                        queries.length * task / taskCount,
-                        queries.length * (task + 1) / taskCount,
-                        task == 0 ? writer : new AnswerWriter(owners.trucks)));
+        parallelism.runRanges(
+                queries.length,
+                QUERIES_PER_TASK,
+                (worker, first, end) -> fanOut.sendChanges(first, end, writers.get(worker)));
         clear();
-    }
-
-    long getChangeCount() {
-        return changeCount;
     }
 
     int getEntryCount() {

@@ -2,11 +2,11 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.certificate.PerWorker;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Keeps the entries of the owners whose certificates are not sufficient: split clouds, and trucks with too many rivals to
@@ -16,20 +16,16 @@ final class StoredAnswers {
     /** Above the error of a proof, and far below the tolerance of an answer. */
     private static final double MIN_SENT_CHANGE = 2e-11;
 
-    private static final int MIN_PAIRS_PER_WORKER = 2_048;
-    private static final int OWNERS_PER_TURN = 16;
+    private static final int PAIRS_PER_TASK = 256;
 
     /** Bounds what workers hold back until they are flushed. */
-    private static final int MAX_WAVE_SIZE = 4_096;
-
-    private static final int MAX_WAVE_PAIR_COUNT = 1 << 20;
+    private static final int MAX_WAVE_PAIR_COUNT = 1 << 18;
 
     private record Change(Query query, int owner, double value) {}
 
     final WatchTable watches;
 
-    /** By worker. */
-    final List<ProofEvaluator> evaluators;
+    final PerWorker<ProofEvaluator> evaluators;
 
     private final Parallelism parallelism;
     private final ZoneTrucks trucks;
@@ -45,9 +41,7 @@ final class StoredAnswers {
         this.parallelism = parallelism;
         trucks = owners.trucks;
         watches = new WatchTable(fleet);
-        evaluators = Stream.generate(() -> new ProofEvaluator(fleet, owners, parts, limits, meter))
-                .limit(CertifiedFleet.MAX_WORKER_COUNT)
-                .toList();
+        evaluators = new PerWorker<>(_ -> new ProofEvaluator(fleet, owners, parts, limits, meter));
     }
 
     static boolean isChange(double valueBefore, double valueAfter) {
@@ -62,29 +56,36 @@ final class StoredAnswers {
     /** Evaluates the dirty pairs, after the fleet's batch. {@code waveListener} runs between bounded shares of them. */
     void updateValues(Query[] queries, BatchChanges log, Runnable waveListener) {
         int[] starts = dirty.groupByOwner();
-        int share = parallelism.sharesSmallBatches() ? MIN_PAIRS_PER_WORKER / 8 : MIN_PAIRS_PER_WORKER;
-        int workerCount = Math.clamp(dirty.getPairCount() / share, 1, evaluators.size());
-        List<List<Change>> changes =
-                Stream.<List<Change>>generate(ArrayList::new).limit(workerCount).toList();
-        int waveSize = Math.clamp(MAX_WAVE_PAIR_COUNT / (queries.length + 1), 1, MAX_WAVE_SIZE);
-        for (int waveStart = 0; waveStart < starts.length - 1; waveStart += waveSize) {
+        PerWorker<List<Change>> changes = new PerWorker<>(_ -> new ArrayList<>());
+        int ownerCount = starts.length - 1;
+        long pairsPerOwner = 1 + dirty.getPairCount() / Math.max(1, ownerCount);
+        int ownersPerTask = Math.clamp(PAIRS_PER_TASK / pairsPerOwner, 1, PAIRS_PER_TASK);
+        for (int waveStart = 0, waveEnd; waveStart < ownerCount; waveStart = waveEnd) {
             if (waveStart > 0) {
                 waveListener.run();
             }
             int first = waveStart;
-            int end = Math.min(starts.length - 1, first + waveSize);
-            parallelism.runAll(workerCount, worker -> {
-                for (int turn = first + worker * OWNERS_PER_TURN; turn < end; turn += workerCount * OWNERS_PER_TURN) {
-                    for (int rank = turn; rank < Math.min(end, turn + OWNERS_PER_TURN); rank++) {
-                        evaluateOwner(
-                                starts[rank], starts[rank + 1], queries, evaluators.get(worker), changes.get(worker));
-                    }
+            waveEnd = findWaveEnd(starts, first);
+            parallelism.runRanges(waveEnd - first, ownersPerTask, (worker, from, to) -> {
+                for (int rank = first + from; rank < first + to; rank++) {
+                    evaluateOwner(starts[rank], starts[rank + 1], queries, evaluators.get(worker), changes.get(worker));
                 }
             });
             flushProofs();
             changes.forEach(workerChanges -> applyChanges(workerChanges, log));
         }
         dirty.clear();
+    }
+
+    /** Returns the rank of the first owner after the wave that begins with the rank {@code first}. */
+    private int findWaveEnd(int[] starts, int first) {
+        int end = first;
+        for (long pairCount = 0; end < starts.length - 1 && pairCount < MAX_WAVE_PAIR_COUNT; end++) {
+            for (int position = starts[end]; position < starts[end + 1]; position++) {
+                pairCount += dirty.getEndQuery(position) - dirty.getFirstQuery(position);
+            }
+        }
+        return end;
     }
 
     /** Call it when no worker runs. */

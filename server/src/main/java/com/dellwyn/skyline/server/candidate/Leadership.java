@@ -89,7 +89,8 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         filteredCounter = registry.counter("skyline.candidate.changes.filtered");
         tickTimer = registry.timer("skyline.candidate.ticks");
         memory = services.memory().openAccount();
-        source = new CandidateSource<>(sequence, records, dependencies, this, new PoolParallelism(pool), memory);
+        source = new CandidateSource<>(
+                sequence, records, dependencies, this, new PoolParallelism(pool, runtime::getMonotonicNs), memory);
         memory.setUsedBytes(source.countBytes());
     }
 

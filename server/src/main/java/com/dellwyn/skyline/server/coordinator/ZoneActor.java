@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.api.ExplainResponse;
-import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.model.EngineTicks;
 import com.dellwyn.skyline.server.model.PoolParallelism;
@@ -19,7 +18,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,9 +25,6 @@ import org.slf4j.LoggerFactory;
 /** Runs one {@link ZoneLifecycle} on the engine pools, one task at a time. Its methods are thread-safe and do not block. */
 final class ZoneActor {
     private static final Logger LOG = LoggerFactory.getLogger(ZoneActor.class);
-
-    /** Above this, one thread would fall behind whenever the machine is busy. See journal/hot-zones.md. */
-    private static final double MAX_SINGLE_THREAD_UTILIZATION = 0.6;
 
     private final ZoneKey key;
     private final ZoneServices services;
@@ -141,7 +136,7 @@ final class ZoneActor {
                 new ZoneLifecycle.Threads(
                         task -> submit(executor, commandTimer, guard.apply(task)),
                         task -> submit(sideExecutor, tickTimer, guard.apply(task)),
-                        new ZoneParallelism(),
+                        new PoolParallelism(this::executeOnPool, services.runtime()::getMonotonicNs),
                         this::queueTick));
     }
 
@@ -213,20 +208,6 @@ final class ZoneActor {
         } catch (RuntimeException | Error e) {
             hasFailed = true;
             LOG.error("Zone {} failed and will be rebuilt", ZoneKeys.formatName(key), e);
-        }
-    }
-
-    private final class ZoneParallelism implements Parallelism {
-        private final Parallelism pool = new PoolParallelism(ZoneActor.this::executeOnPool);
-
-        @Override
-        public void runAll(int taskCount, IntConsumer task) {
-            pool.runAll(taskCount, task);
-        }
-
-        @Override
-        public boolean sharesSmallBatches() {
-            return lifecycle.isStarting() || getLoad().getUtilization() > MAX_SINGLE_THREAD_UTILIZATION;
         }
     }
 }
