@@ -121,6 +121,16 @@ public final class EngineBenchmark {
     int recomputeTickCount;
 
     @Option(
+            names = "--closed-loop-seconds",
+            description =
+                    "After the intervals, run this long with ticks that wait for the slowest zone on 8 idle cores,"
+                            + " and print the slow ticks.")
+    int closedLoopSeconds;
+
+    @Option(names = "--pause-ms", description = "The virtual time for which the zones pause before the closed loop.")
+    int pauseMs;
+
+    @Option(
             names = "--leader-changes",
             description = "After each interval, the number of partitions that change leader.")
     int leaderChangeCount;
@@ -191,6 +201,8 @@ public final class EngineBenchmark {
         requireRange("--zone-tick-ms", zoneTickMs, 1, 1_000);
         requireRange("--verify-interval-ms", verifyIntervalMs, 1, 3_600_000);
         requireRange("--recompute-ticks", recomputeTickCount, 0, 1_000);
+        requireRange("--closed-loop-seconds", closedLoopSeconds, 0, 3_600);
+        requireRange("--pause-ms", pauseMs, 0, 60_000);
         requireRange("--leader-changes", leaderChangeCount, 0, partitionCount);
         requireRange("--standbys", standbyCount, 0, zoneCount);
         requireRange("--samples", sampleCount, 1, 200);
@@ -259,6 +271,9 @@ public final class EngineBenchmark {
             if (leaderChangeCount > 0) {
                 printResult(run.replaceLeaders(leaderChangeCount));
             }
+        }
+        if (closedLoopSeconds > 0) {
+            run.runClosedLoop(pauseMs, closedLoopSeconds).forEach(EngineBenchmark::printResult);
         }
         if (recomputeTickCount > 0) {
             run.disableEvents();

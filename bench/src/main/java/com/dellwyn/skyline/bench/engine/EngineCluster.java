@@ -10,6 +10,7 @@ import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ final class EngineCluster implements Upstream {
     private final List<CandidateSource<Integer>> sources = new ArrayList<>();
     private final List<CandidateSource<Integer>> followers = new ArrayList<>();
     private final List<Zone> zones = new ArrayList<>();
+    private final List<SpanTimer> spanTimers = new ArrayList<>();
     private final List<Queue<CandidateBatch>> pendingBatches = new ArrayList<>();
     private final List<Queue<Runnable>> pendingInventories = new ArrayList<>();
 
@@ -51,6 +53,9 @@ final class EngineCluster implements Upstream {
     private final LongAdder snapshotByteCount = new LongAdder();
     private final Map<Integer, Consumer<ZoneLogEntry>> logListeners = new HashMap<>();
     private long term;
+
+    /** By zone, the cost of its steps since {@link #startSpans}, or null before that. */
+    private SpanTimer.Cost @Nullable [] spans;
 
     /** Returns once each zone has published its first cut. Adds the CPU time of that load to {@code loadTimer}. */
     EngineCluster(PartitionedFleet fleet, int zoneCount, int reserveDepth, CpuTimer loadTimer) {
@@ -69,8 +74,11 @@ final class EngineCluster implements Upstream {
         tiles = IntStream.range(0, loadedCount)
                 .mapToObj(index -> zoneMap.getTiles().get((2 * index + 1) * tileCount / (2 * loadedCount)))
                 .toList();
-        tiles.forEach(tile -> zones.add(new Zone(
-                tile, fleet.getPartitionCount(), ZoneAssembler.Settings.DEFAULT.withFilterDepth(reserveDepth), this)));
+        ZoneAssembler.Settings settings = ZoneAssembler.Settings.DEFAULT.withFilterDepth(reserveDepth);
+        for (Tile tile : tiles) {
+            spanTimers.add(new SpanTimer());
+            zones.add(new Zone(tile, sequences.length, settings, this, spanTimers.getLast(), MemoryBudget.UNLIMITED));
+        }
         tiles.forEach(_ -> pendingBatches.add(new ConcurrentLinkedQueue<>()));
         IntStream.range(0, sequences.length).forEach(_ -> pendingInventories.add(new ConcurrentLinkedQueue<>()));
         replaceLeaders(fleet, sequences.length, loadTimer, loadTimer);
@@ -187,7 +195,7 @@ final class EngineCluster implements Upstream {
         @Nullable ZoneLogEntry[] entries = new ZoneLogEntry[zones.size()];
         IntStream.range(0, zones.size()).parallel().forEach(index -> {
             Zone zone = zones.get(index);
-            assemblyTimer.timeTask(() -> {
+            runStep(zone, assemblyTimer, () -> {
                 pendingBatches.get(index).forEach(zone.getAssembler()::receiveBatch);
                 pendingBatches.get(index).clear();
                 entries[index] = zone.getAssembler().assembleCut();
@@ -195,7 +203,7 @@ final class EngineCluster implements Upstream {
             });
             ZoneLogEntry entry = entries[index];
             if (entry != null) {
-                evaluationTimer.timeTask(() -> zone.applyEntry(entry));
+                runStep(zone, evaluationTimer, () -> zone.applyEntry(entry));
                 publishedCuts[index] = entry.cut();
                 logListeners.getOrDefault(index, _ -> {}).accept(entry);
             }
@@ -204,6 +212,25 @@ final class EngineCluster implements Upstream {
                         .formatted(index, Arrays.toString(publishedCuts[index]), Arrays.toString(sequences)));
             }
         });
+    }
+
+    /** Runs {@code step} of {@code zone}. Calls for different zones may be concurrent. */
+    void runStep(Zone zone, CpuTimer timer, Runnable step) {
+        SpanTimer.Cost[] costs = spans;
+        if (costs == null) {
+            timer.timeTask(step);
+            return;
+        }
+        int index = zones.indexOf(zone);
+        timer.timeTask(
+                () -> costs[index] = costs[index].add(spanTimers.get(index).timeStep(step)));
+    }
+
+    /** Starts to add up what the steps of each zone would take on idle cores, and returns the array that holds the sums. */
+    SpanTimer.Cost[] startSpans() {
+        spans = new SpanTimer.Cost[zones.size()];
+        Arrays.fill(spans, new SpanTimer.Cost(0, 0));
+        return spans;
     }
 
     @Override

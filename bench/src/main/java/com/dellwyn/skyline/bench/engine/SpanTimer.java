@@ -17,18 +17,29 @@ final class SpanTimer implements Parallelism {
      *
      * @param spanSeconds the duration on 8 idle cores
      */
-    record Cost(double cpuSeconds, double spanSeconds) {}
+    record Cost(double cpuSeconds, double spanSeconds) {
+        Cost add(Cost other) {
+            return new Cost(cpuSeconds + other.cpuSeconds, spanSeconds + other.spanSeconds);
+        }
+    }
 
     private long savedNs;
+    private boolean isTiming;
 
     Cost timeStep(Runnable step) {
         savedNs = 0;
+        isTiming = true;
         long cpuNs = CpuTimer.measureNanos(step);
+        isTiming = false;
         return new Cost(cpuNs / 1e9, (cpuNs - savedNs) / 1e9);
     }
 
     @Override
     public void runTasks(int taskCount, int workerLimit, Task task) {
+        if (!isTiming) {
+            NONE.runTasks(taskCount, workerLimit, task);
+            return;
+        }
         long[] endsNs = new long[Math.min(workerLimit, CORE_COUNT)];
         for (int index = 0, ownCount = 0, workerCount = 1; index < taskCount; index++) {
             int worker = findEarliestWorker(endsNs, workerCount);

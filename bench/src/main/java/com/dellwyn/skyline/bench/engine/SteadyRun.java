@@ -9,7 +9,10 @@ import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -73,6 +76,14 @@ final class SteadyRun {
             double loadSeconds,
             long updateCount,
             SortedMap<String, Long> workCounts) {}
+
+    /**
+     * One tick and its moves, in the zone where they would take longest on idle cores.
+     *
+     * @param gapMs the virtual time since the previous tick
+     * @param refetchCount the zones that held their cuts
+     */
+    record SlowTick(long timeMs, long gapMs, long cpuMs, long spanMs, long refetchCount) {}
 
     /** The CPU time of some changes of leader, and the size of their snapshots. */
     record LeaderChangeResult(double partitionSeconds, double zoneSeconds, long snapshotByteCount) {}
@@ -168,7 +179,7 @@ final class SteadyRun {
         int verifiedCount = 0;
         int laggingVerifiedCount = 0;
         for (int tick = 1; tick <= tickCount; tick++) {
-            runTick();
+            runTick(settings.zoneTickMs());
             maxHoldMs = Math.max(maxHoldMs, measureHoldMs());
             if (tick == tickCount || timeMs % settings.verifyIntervalMs() < settings.zoneTickMs()) {
                 StandingQuery query = sampledQueries.remove();
@@ -214,6 +225,31 @@ final class SteadyRun {
                 workCounts);
     }
 
+    /**
+     * Pauses the zones for {@code pauseMs}, and then runs for {@code seconds} with ticks that wait for the slowest zone's previous
+     * one. Returns the ticks that were late or refetching, or took longer than their period, and verifies an answer at the end.
+     */
+    List<SlowTick> runClosedLoop(int pauseMs, int seconds) {
+        List<SlowTick> slowTicks = new ArrayList<>();
+        for (long endMs = timeMs + pauseMs + seconds * 1_000L, minGapMs = pauseMs; timeMs < endMs; ) {
+            long previousMs = timeMs;
+            SpanTimer.Cost[] costs = cluster.startSpans();
+            runTick(minGapMs);
+            SpanTimer.Cost slowest =
+                    Collections.max(Arrays.asList(costs), Comparator.comparingDouble(SpanTimer.Cost::spanSeconds));
+            minGapMs = Math.round(1e3 * slowest.spanSeconds());
+            long refetchCount = cluster.getZones().stream()
+                    .filter(zone -> zone.getAssembler().isRefetching())
+                    .count();
+            if (Math.max(timeMs - previousMs, minGapMs) > settings.zoneTickMs() || refetchCount > 0) {
+                long cpuMs = Math.round(1e3 * slowest.cpuSeconds());
+                slowTicks.add(new SlowTick(timeMs, timeMs - previousMs, cpuMs, minGapMs, refetchCount));
+            }
+        }
+        sampledQueries.element().verifyAnswer(fleet);
+        return slowTicks;
+    }
+
     /** Returns the CPU time to encode one answer entry, from about {@code entryCount} of them in changes of 100. */
     double measureSecondsPerEntry(int entryCount) {
         List<byte[]> trucks = Arrays.stream(fleet.copyRecords(0))
@@ -243,13 +279,15 @@ final class SteadyRun {
         return queries.stream().mapToLong(StandingQuery::getEntryCount).sum();
     }
 
-    private void runTick() {
+    /** Advances the clock by at least {@code minGapMs}, to the next zone tick. */
+    private void runTick(long minGapMs) {
+        long earliestMs = timeMs + minGapMs;
         do {
             if (++timeMs % settings.partitionTickMs() == 0) {
                 List<PartitionedFleet.Entry> entries = fleet.advanceClock(timeMs);
                 cluster.tickPartitions(timeMs, entries, partitionTimer);
             }
-        } while (timeMs % settings.zoneTickMs() != 0);
+        } while (timeMs < earliestMs || timeMs % settings.zoneTickMs() != 0);
         cluster.tickZones(assemblyTimer, evaluationTimer);
         fleet.trimUndoLog(cluster.findOldestPublishedSequence());
         for (; moveCount < workload.getMovesPerSecond() * timeMs / 1e3; moveCount++) {
@@ -260,7 +298,7 @@ final class SteadyRun {
             StandingQuery query = queriesById.get(move.getQueryId());
             return query == null || query.tryMove(move.getPickup(), moves);
         }));
-        moves.forEach((zone, zoneMoves) -> moveTimer.timeTask(() -> zone.moveQueries(zoneMoves)));
+        moves.forEach((zone, zoneMoves) -> cluster.runStep(zone, moveTimer, () -> zone.moveQueries(zoneMoves)));
     }
 
     /** Returns the longest time for which one of the inconsistent zones has held its cut. */

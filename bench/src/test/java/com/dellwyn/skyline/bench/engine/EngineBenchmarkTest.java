@@ -71,6 +71,16 @@ final class EngineBenchmarkTest {
     }
 
     @Test
+    void closedLoopBeginsWithTheTickAfterThePause() {
+        SteadyRun run = new SteadyRun(WORKLOAD, new SteadyRun.Settings(4, 2, 3, 50, 100, 2_000));
+
+        SteadyRun.SlowTick tick = run.runClosedLoop(1_500, 1).getFirst();
+
+        assertThat(tick.gapMs()).isEqualTo(1_500);
+        assertThat(tick.spanMs()).isLessThanOrEqualTo(tick.cpuMs());
+    }
+
+    @Test
     void sampledZonesHoldFewerCandidatesWithFilters() {
         ZoneSizeRun.Result without =
                 ZoneSizeRun.measureZones(WORKLOAD, new SteadyRun.Settings(8, 16, 0, 25, 50, 50), 3);
