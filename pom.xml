@@ -14,6 +14,7 @@
     <module>api</module>
     <module>engine</module>
     <module>client</module>
+    <module>connectors</module>
     <module>server</module>
     <module>bench</module>
     <module>cli</module>
@@ -30,6 +31,7 @@
     <grpc.version>1.86.0</grpc.version>
     <protobuf.version>4.37.1</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
+    <kafka.version>4.4.0</kafka.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>
 
@@ -184,6 +186,10 @@
     <pluginManagement>
       <plugins>
         <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.11.0</version>
+        </plugin>
+        <plugin>
           <groupId>io.github.ascopes</groupId>
           <artifactId>protobuf-maven-plugin</artifactId>
           <version>3.10.3</version>
@@ -234,7 +240,6 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <skyline.root>${maven.multiModuleProjectDirectory}</skyline.root>
-            <skyline.poolAssistants>11</skyline.poolAssistants>
           </systemPropertyVariables>
         </configuration>
       </plugin>
@@ -325,6 +330,13 @@
       <id>replication-bench</id>
       <modules>
         <module>bench/replication</module>
+      </modules>
+    </profile>
+    <!-- The connectors' tests on a real broker and worker, which bin/test-connectors runs. -->
+    <profile>
+      <id>kafka-tests</id>
+      <modules>
+        <module>connectors/integration</module>
       </modules>
     </profile>
   </profiles>

@@ -41,6 +41,10 @@
       <directory>${project.basedir}/../api/src/main/proto</directory>
       <outputDirectory>proto</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../connectors/target/plugins</directory>
+      <outputDirectory>connectors</outputDirectory>
+    </fileSet>
     <!-- The manual links to these files. -->
     <fileSet>
       <directory>${project.basedir}/..</directory>

@@ -1,0 +1,127 @@
+package com.dellwyn.skyline.connectors.kafka;
+
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns times to the records of one topic partition that have none, and finds the offset that may be committed.
+ *
+ * <p>A record's time is its timestamp, so a record that is delivered again changes nothing. A tie keeps the stored value, so
+ * the records of one truck whose times would collide form a <i>run</i>, in which each gets 1 ms more than the last.
+ *
+ * <p>Invariant: no commit separates an unacknowledged record from the start of its run, so that a new task assigns it the same time.
+ * Later records can still join a run, so its offsets are also withheld until it is settled.
+ */
+final class PartitionProgress {
+    /** For how long a run stays open, both since the arrival of its last record and by the timestamps of later ones. */
+    private static final long OPEN_RUN_MS = 2_000;
+
+    /** After this time without a record, a run is settled although no later timestamp has closed it. */
+    private static final long IDLE_RUN_MS = 10_000;
+
+    private static final class Run {
+        final long firstTimeMs;
+        long lastTimeMs;
+        long newestTimestampMs;
+        long arrivalMs;
+        int pendingCount;
+        boolean closed;
+
+        Run(long timestampMs) {
+            firstTimeMs = timestampMs;
+            lastTimeMs = timestampMs - 1;
+        }
+
+        boolean isSettled(long nowMs) {
+            return pendingCount == 0 && (closed || nowMs - arrivalMs > IDLE_RUN_MS + lastTimeMs - newestTimestampMs);
+        }
+    }
+
+    /** A record whose offset cannot be committed yet. */
+    static final class Entry {
+        private final long offset;
+        private @Nullable Run run;
+        private boolean finished;
+
+        private Entry(long offset) {
+            this.offset = offset;
+        }
+
+        /** Call it once, when the record is acknowledged or reported as bad. */
+        void markFinished() {
+            finished = true;
+            if (run != null) {
+                run.pendingCount--;
+            }
+        }
+    }
+
+    private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+
+    /** In the order of their last records. */
+    private final Map<String, Run> runsByTruckId = new LinkedHashMap<>();
+
+    private long lastOffset = -1;
+    private long lastTimestampMs;
+
+    boolean hasReceived(long offset) {
+        return offset <= lastOffset;
+    }
+
+    Entry addRecord(long offset) {
+        var entry = new Entry(offset);
+        entries.add(entry);
+        lastOffset = offset;
+        return entry;
+    }
+
+    /** Returns the {@code observed_at_ms} of the last added record. {@code nowMs} is a monotonic time. */
+    long assignTimeMs(String truckId, long timestampMs, long nowMs) {
+        lastTimestampMs = timestampMs;
+        Run run = runsByTruckId.get(truckId);
+        if (run != null && timestampMs < run.firstTimeMs) {
+            return timestampMs;
+        }
+        if (run == null || timestampMs > run.lastTimeMs) {
+            if (run != null) {
+                run.closed = true;
+            }
+            run = new Run(timestampMs);
+        }
+        runsByTruckId.remove(truckId);
+        runsByTruckId.put(truckId, run);
+        run.newestTimestampMs = Math.max(run.newestTimestampMs, timestampMs);
+        run.arrivalMs = nowMs;
+        run.pendingCount++;
+        entries.getLast().run = run;
+        return ++run.lastTimeMs;
+    }
+
+    /** Returns the first offset that a new task must read again, if there is one. */
+    OptionalLong findFirstUnsettledOffset(long nowMs) {
+        closeRuns(nowMs);
+        for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
+            if (!entry.finished || (entry.run != null && !entry.run.isSettled(nowMs))) {
+                return OptionalLong.of(entry.offset);
+            }
+            entries.remove();
+        }
+        return OptionalLong.empty();
+    }
+
+    private void closeRuns(long nowMs) {
+        for (Iterator<Run> runs = runsByTruckId.values().iterator(); runs.hasNext(); ) {
+            Run run = runs.next();
+            long distanceMs = Math.max(lastTimestampMs - run.lastTimeMs, run.firstTimeMs - lastTimestampMs);
+            if (nowMs - run.arrivalMs <= OPEN_RUN_MS || distanceMs <= OPEN_RUN_MS) {
+                return;
+            }
+            run.closed = true;
+            runs.remove();
+        }
+    }
+}

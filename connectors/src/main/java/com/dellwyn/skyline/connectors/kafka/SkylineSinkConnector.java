@@ -1,0 +1,41 @@
+package com.dellwyn.skyline.connectors.kafka;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.connect.connector.Task;
+import org.apache.kafka.connect.sink.SinkConnector;
+
+/** Applies the records of topics as updates. */
+public final class SkylineSinkConnector extends SinkConnector {
+    private Map<String, String> properties = Map.of();
+
+    @Override
+    public String version() {
+        return ConnectionSettings.getVersion();
+    }
+
+    @Override
+    public ConfigDef config() {
+        return ConnectionSettings.createDefinition();
+    }
+
+    @Override
+    public void start(Map<String, String> properties) {
+        this.properties = properties;
+    }
+
+    @Override
+    public Class<? extends Task> taskClass() {
+        return SkylineSinkTask.class;
+    }
+
+    @Override
+    public List<Map<String, String>> taskConfigs(int maxTaskCount) {
+        return Collections.nCopies(maxTaskCount, properties);
+    }
+
+    @Override
+    public void stop() {}
+}
