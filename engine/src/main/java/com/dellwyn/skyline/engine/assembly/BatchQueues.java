@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Queues the batches of each partition, and releases them in causally closed cuts that never decrease. */
+/** Queues the batches of each partition, and releases them by epoch, in causally closed cuts that never decrease. */
 final class BatchQueues {
     /** The queued bytes of a partition, snapshots aside, at which its stream is abandoned. */
     private static final long MAX_BLOCKED_BYTES = 32 << 20;
@@ -32,6 +32,7 @@ final class BatchQueues {
     private final BitSet awaitsSnapshot = new BitSet();
     private final long[] blockedBytes;
     private final long[] cut;
+    private final EpochFrontier frontier;
 
     /** Whether no batch of the partition has been released. */
     private final BitSet isMissing = new BitSet();
@@ -47,6 +48,7 @@ final class BatchQueues {
                 .toList();
         streams = new StreamId[partitionCount];
         blockedBytes = new long[partitionCount];
+        frontier = new EpochFrontier(partitionCount);
         cut = new long[partitionCount];
         Arrays.fill(cut, NO_SNAPSHOT);
         requiredCut = cut.clone();
@@ -71,6 +73,10 @@ final class BatchQueues {
         return queuedBytes;
     }
 
+    long getEpoch() {
+        return frontier.getEpoch();
+    }
+
     long[] copyCut() {
         return cut.clone();
     }
@@ -92,18 +98,36 @@ final class BatchQueues {
         }
         if (batch.kind() == Kind.SNAPSHOT) {
             awaitsSnapshot.clear(partition);
+            frontier.skipEpochsBefore(batch.epoch());
         } else if (awaitsSnapshot.get(partition)) {
             return Action.NONE;
-        } else {
+        }
+        if (batch.closesEpoch()) {
+            frontier.closeEpoch(partition, batch.epoch());
+        }
+        if (batch.kind() == Kind.DELTA) {
+            if (batch.closesEpoch() && !hasEffect(batch)) {
+                return Action.NONE;
+            }
             blockedBytes[partition] += measureBatch(batch);
         }
         if (blockedBytes[partition] > MAX_BLOCKED_BYTES) {
+            frontier.reopenEpochs(partition);
             removeBatches(queues.get(partition));
             return Action.RESUBSCRIBE;
         }
         queues.get(partition).add(batch);
         queuedBytes += batch.changes().length;
         return Action.NONE;
+    }
+
+    private boolean hasEffect(CandidateBatch delta) {
+        int partition = delta.stream().partition();
+        List<CandidateBatch> queue = queues.get(partition);
+        return delta.changes().length > 0
+                || delta.generation() > 0
+                || delta.sequence()
+                        != (queue.isEmpty() ? cut[partition] : queue.getLast().sequence());
     }
 
     private Action startStream(CandidateBatch announcement) {
@@ -118,17 +142,19 @@ final class BatchQueues {
         streams[partition] = announcement.stream();
         awaitsSnapshot.set(partition);
         blockedBytes[partition] = 0;
+        frontier.reopenEpochs(partition);
         removeBatches(queues.get(partition));
         return Action.SEND_INVENTORY;
     }
 
     /**
-     * Passes on, in order per partition, the batches of the highest closed cut, and returns whether there were any. A
-     * partition's first snapshot does not wait for its dependencies, because later snapshots may be waiting for it.
+     * Passes on, in order per partition, the batches of the highest closed cut within the last closed epoch that is a
+     * multiple of {@code stride}, and returns whether there were any. A partition's first snapshot does not wait for its dependencies, because later snapshots may be waiting for it.
      */
-    boolean releaseBatches(Consumer<CandidateBatch> consumer) {
+    boolean releaseBatches(int stride, Consumer<CandidateBatch> consumer) {
+        frontier.advanceEpoch(stride);
         int[] counts = new int[cut.length];
-        Arrays.setAll(counts, partition -> queues.get(partition).size());
+        Arrays.setAll(counts, this::countBatchesOfEpoch);
         boolean isShortened;
         do {
             isShortened = false;
@@ -162,6 +188,15 @@ final class BatchQueues {
             queuedBytes -= batch.changes().length;
         }
         batches.clear();
+    }
+
+    private int countBatchesOfEpoch(int partition) {
+        List<CandidateBatch> queue = queues.get(partition);
+        int count = 0;
+        while (count < queue.size() && queue.get(count).epoch() <= frontier.getEpoch()) {
+            count++;
+        }
+        return count;
     }
 
     private int countSatisfied(int partition, int[] counts) {

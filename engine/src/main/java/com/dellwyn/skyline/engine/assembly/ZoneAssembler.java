@@ -74,6 +74,7 @@ public final class ZoneAssembler {
     private boolean isRestoring;
     private boolean hasUncheckedBatches;
 
+    private int epochStride = 1;
     private int referenceTruckCount;
     private long refetchCount;
 
@@ -129,6 +130,16 @@ public final class ZoneAssembler {
         batchListener = byteCountListener;
     }
 
+    /** Makes later cuts those of the epochs that are multiples of {@code stride}, a power of two. */
+    public void setEpochStride(int stride) {
+        epochStride = stride;
+    }
+
+    /** Returns the epoch of the applied batches. It also rises while no partition changes. */
+    public long getEpoch() {
+        return queues.getEpoch();
+    }
+
     /** Queues a batch for {@link #assembleCut}. The batches of one stream must arrive in order and without gaps. */
     public void receiveBatch(CandidateBatch batch) {
         StreamId stream = batch.stream();
@@ -154,7 +165,7 @@ public final class ZoneAssembler {
             isRestoring = false;
             store.collectFreeSlots();
         }
-        hasUncheckedBatches |= queues.releaseBatches(this::applyBatch);
+        hasUncheckedBatches |= queues.releaseBatches(epochStride, this::applyBatch);
         if (store.getTruckCount() > 2 * referenceTruckCount) {
             reviewReference();
         }

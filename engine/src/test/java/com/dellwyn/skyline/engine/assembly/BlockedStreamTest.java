@@ -61,7 +61,7 @@ class BlockedStreamTest {
     }
 
     private long[] releaseCut() {
-        queues.releaseBatches(_ -> {});
+        queues.releaseBatches(1, _ -> {});
         return queues.copyCut();
     }
 }

@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.server.candidate;
 
 import com.dellwyn.skyline.engine.feedback.FilterSet;
-import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.partition.PartitionObserver;
 import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
@@ -19,6 +18,7 @@ import io.grpc.BindableService;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /** Streams the candidates of the partitions that this node leads to the zones that subscribed to this node. */
 public final class CandidateRole implements PartitionObserver, AutoCloseable {
+    private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(100);
     private static final long MIN_RESTART_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MAX_RESTART_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
     private static final Logger LOG = LoggerFactory.getLogger(CandidateRole.class);
@@ -72,6 +73,11 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
                 new CandidateMemory(
                         runtime.getMaxHeapBytes(), otherBytes, new HeapCorrection(runtime)::computeUncountedBytes),
                 registry);
+        TaskGuard.repeatTask(timer, IDLE_CHECK_INTERVAL, () -> {
+            long maxIdleNs =
+                    2 * runtime.getTickSchedule().getEpochTick().period().toNanos();
+            leaderships.values().forEach(leadership -> leadership.requestTickIfIdle(maxIdleNs));
+        });
     }
 
     /** Returns the heap that the engines of the led partitions need. Does not block. */
@@ -110,10 +116,18 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
             closeAllStreams();
         }
         onLeadershipLost(partition);
-        Leadership leadership = new Leadership(partition, term, sequence, records, dependencies, services);
+        Leadership leadership = new Leadership(
+                partition,
+                term,
+                sequence,
+                records,
+                dependencies,
+                services,
+                failure -> scheduleRestart(partition, failure, restart));
         subscriptions.forEach((subscription, zone) -> startStream(leadership, subscription, zone));
         leaderships.put(partition, leadership);
-        leadership.start(failure -> scheduleRestart(partition, failure, restart));
+        // Every cut waits for the certificates that the first tick builds.
+        leadership.requestTick();
     }
 
     @Override
@@ -121,8 +135,15 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
             int partition, long sequence, int[] slots, byte[] @Nullable [] records, Map<Integer, Long> dependencies) {
         Leadership leadership = leaderships.get(partition);
         if (leadership != null) {
-            leadership.submit(source -> source.applyEntry(sequence, slots, records, dependencies));
-            leadership.backlog.addInput(partition, slots.length);
+            leadership.addEntry(sequence, slots, records, dependencies);
+        }
+    }
+
+    @Override
+    public void onEpochClosed(int partition, long epoch) {
+        Leadership leadership = leaderships.get(partition);
+        if (leadership != null) {
+            leadership.closeEpoch(epoch);
         }
     }
 
@@ -187,7 +208,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
 
     private synchronized void unsubscribe(Subscription subscription) {
         subscriptions.remove(subscription);
-        leaderships.values().forEach(leadership -> leadership.submit(source -> source.unsubscribe(subscription)));
+        leaderships.values().forEach(leadership -> leadership.unsubscribe(subscription));
     }
 
     private synchronized void unsubscribeAll(BoundedSender<SealedBatches> sender) {
@@ -202,8 +223,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
     }
 
     private static void startStream(Leadership leadership, Subscription subscription, SubscribedZone zone) {
-        leadership.submit(source -> source.subscribe(
-                subscription, Messages.toTile(zone.key().getTile()), zone.key().getSelector(), zone.filters()::get));
+        leadership.subscribe(subscription, zone.key(), zone.filters()::get);
     }
 
     private final class CommandReceiver implements StreamObserver<SubscriptionCommands> {

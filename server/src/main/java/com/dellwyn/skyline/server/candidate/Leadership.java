@@ -1,34 +1,43 @@
 package com.dellwyn.skyline.server.candidate;
 
+import com.dellwyn.skyline.engine.assembly.EpochFrontier;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
 import com.dellwyn.skyline.engine.candidate.ShippingCounters;
+import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.model.EngineTicks;
+import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.phase.EnginePhases;
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.StreamInventory;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
+import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
-import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the {@link CandidateSource} of one term of one partition: each tick takes the queued input and seals a batch.
+ * Runs the {@link CandidateSource} of one term of one partition: each closed epoch starts a tick, which seals its entries.
  * A tick that throws leaves the source in an unknown state, so the leadership stops and reports the failure once.
  */
 final class Leadership implements CandidateSource.Sink<Subscription> {
@@ -39,6 +48,8 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
             ScheduledExecutorService coalescingTimer,
             CandidateMemory memory,
             MeterRegistry registry) {}
+
+    private record ClosedEpoch(long epoch, List<Runnable> entries) {}
 
     private static final long MAX_TIMELY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long STARVATION_WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
@@ -52,7 +63,11 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private final ScheduledExecutorService pool;
     private final CandidateSource<Subscription> source;
     private final CandidateMemory.Account memory;
-    private final Queue<Consumer<CandidateSource<Subscription>>> tasks = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
+    private final Queue<ClosedEpoch> closedEpochs = new ConcurrentLinkedQueue<>();
+    private final Set<Subscription> subscriptions = new LinkedHashSet<>();
+    private final AtomicInteger tickRequestCount = new AtomicInteger();
+    private final Consumer<Throwable> failureHandler;
     private final Map<BoundedSender<SealedBatches>, SealedBatches.Builder> messages = new LinkedHashMap<>();
 
     /** Of the inventories of the current tick. */
@@ -61,11 +76,20 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private final Counter shippedCounter;
     private final Counter filteredCounter;
     private final Timer tickTimer;
+
+    /** The entries since the last closed epoch. For the group's thread only. */
+    private List<Runnable> openEntries = new ArrayList<>();
+
+    /** The epoch of the entries that the source is applying, or has applied last. */
+    private long epoch;
+
+    private long sealedSequence;
+    private boolean isClosingEpoch;
     private long reportedShippedCount;
     private long reportedFilteredCount;
     private long starvationEndNs;
     private volatile boolean isStarved;
-    private volatile long nextTickDueNs;
+    private volatile long tickRequestNs;
     private volatile boolean isTickQueued;
     private volatile boolean isStopped;
     private volatile boolean hasSealed;
@@ -76,7 +100,9 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
             long sequence,
             byte[] @Nullable [] records,
             Map<Integer, Long> dependencies,
-            Services services) {
+            Services services,
+            Consumer<Throwable> failureHandler) {
+        this.failureHandler = failureHandler;
         this.services = services;
         pool = services.pool();
         runtime = services.runtime();
@@ -100,7 +126,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
 
     /** See {@code PartitionLoad.starved}. A late tick counts while it waits, which can take many seconds. Thread-safe. */
     boolean isStarved() {
-        return isStarved || (isTickQueued && runtime.getMonotonicNs() - nextTickDueNs > MAX_TIMELY_TICK_NS);
+        return isStarved || (isTickQueued && runtime.getMonotonicNs() - tickRequestNs > MAX_TIMELY_TICK_NS);
     }
 
     /** Returns whether the first tick, which builds all certificates, has ended. */
@@ -108,21 +134,32 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         return hasSealed;
     }
 
-    /** The first tick runs at once, because every cut waits for its certificates. */
-    void start(Consumer<Throwable> failureHandler) {
-        scheduleTick(0, failureHandler);
+    /** Queues a tick. One that is running is followed by another. */
+    void requestTick() {
+        if (tickRequestCount.getAndIncrement() == 0) {
+            queueTick();
+        }
     }
 
-    private void scheduleTick(long delayNs, Consumer<Throwable> failureHandler) {
-        long dueNs = runtime.getMonotonicNs() + delayNs;
-        nextTickDueNs = dueNs;
+    /** Serves subscriptions and filters while no epoch closes. */
+    void requestTickIfIdle(long maxIdleNs) {
+        if (runtime.getMonotonicNs() - tickRequestNs >= maxIdleNs) {
+            requestTick();
+        }
+    }
+
+    private void queueTick() {
+        tickRequestNs = runtime.getMonotonicNs();
         isTickQueued = true;
-        TaskGuard.scheduleTask(pool, delayNs, () -> {
+        pool.execute(() -> {
             isTickQueued = false;
+            int requestCount = tickRequestCount.get();
             try {
                 if (!isStopped) {
-                    runTick(dueNs);
-                    scheduleTick(EngineTicks.computeSealDelayNanos(runtime), failureHandler);
+                    runTick(tickRequestNs);
+                    if (tickRequestCount.addAndGet(-requestCount) > 0) {
+                        queueTick();
+                    }
                 }
             } catch (Throwable failure) {
                 // A node that shuts down stops its pool under a running tick.
@@ -140,14 +177,43 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         backlog.close();
     }
 
-    void submit(Consumer<CandidateSource<Subscription>> task) {
+    void addEntry(long sequence, int[] slots, byte[] @Nullable [] records, Map<Integer, Long> dependencies) {
         if (!isStopped) {
-            tasks.add(task);
+            openEntries.add(() -> source.applyEntry(sequence, slots, records, dependencies));
+            backlog.addInput(partition, slots.length);
+        }
+    }
+
+    void closeEpoch(long closedEpoch) {
+        if (!isStopped) {
+            closedEpochs.add(new ClosedEpoch(closedEpoch, openEntries));
+            openEntries = new ArrayList<>();
+            requestTick();
+        }
+    }
+
+    void subscribe(Subscription subscription, ZoneKey zone, Supplier<FilterSet> filters) {
+        submit(() -> {
+            subscriptions.add(subscription);
+            source.subscribe(subscription, Messages.toTile(zone.getTile()), zone.getSelector(), filters);
+        });
+    }
+
+    void unsubscribe(Subscription subscription) {
+        submit(() -> {
+            subscriptions.remove(subscription);
+            source.unsubscribe(subscription);
+        });
+    }
+
+    private void submit(Runnable command) {
+        if (!isStopped) {
+            commands.add(command);
         }
     }
 
     void submitInventory(Subscription subscription, StreamInventory inventory) {
-        submit(_ -> {
+        submit(() -> {
             if (inventory.getMaxSnapshotBytes() > 0) {
                 maxSnapshotBytes.put(subscription, inventory.getMaxSnapshotBytes());
             }
@@ -163,12 +229,8 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
             long generation,
             Map<Integer, Long> dependencies,
             byte[] changes) {
-        SealedBatches.Builder message = messages.computeIfAbsent(
-                subscription.sender(),
-                sender -> SealedBatches.newBuilder()
-                        .setPartition(partition)
-                        .setTerm(term)
-                        .setSequence(sequence));
+        sealedSequence = sequence;
+        SealedBatches.Builder message = obtainMessage(subscription);
         if (kind == Kind.SNAPSHOT && changes.length > maxSnapshotBytes.getOrDefault(subscription, Long.MAX_VALUE)) {
             message.addBatches(
                     ZoneBatch.newBuilder().setSubscription(subscription.id()).setOmittedBytes(changes.length));
@@ -189,19 +251,55 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
 
     @Override
     public void onSealed() {
+        if (isClosingEpoch) {
+            subscriptions.forEach(subscription -> obtainMessage(subscription).setClosesEpoch(true));
+            isClosingEpoch = false;
+        }
         messages.forEach(
                 (sender, message) -> sender.sendCoalesced(message.build(), runtime, services.coalescingTimer()));
         messages.clear();
+    }
+
+    private SealedBatches.Builder obtainMessage(Subscription subscription) {
+        return messages.computeIfAbsent(
+                subscription.sender(),
+                _ -> SealedBatches.newBuilder()
+                        .setPartition(partition)
+                        .setTerm(term)
+                        .setSequence(sealedSequence)
+                        .setEpoch(epoch));
+    }
+
+    /** Each epoch has its own batch, so that every replica's stream has the same cuts, unless zones no longer wait for it. */
+    private void sealEpochs() {
+        int epochCount = closedEpochs.size();
+        for (int index = epochCount - 1; index >= 0; index--) {
+            ClosedEpoch closed = closedEpochs.remove();
+            epoch = closed.epoch();
+            isClosingEpoch = false;
+            closed.entries().forEach(Runnable::run);
+            if (index < EpochFrontier.MAX_LAG_EPOCHS) {
+                isClosingEpoch = true;
+                source.sealBatches();
+                if (isClosingEpoch) {
+                    onSealed();
+                }
+            }
+        }
+        if (epochCount == 0) {
+            isClosingEpoch = epoch > 0;
+            source.sealBatches();
+        }
     }
 
     private void runTick(long dueNs) {
         long startNs = runtime.getMonotonicNs();
         long startCpuNs = runtime.getThreadCpuNs();
         backlog.startInput();
-        for (int count = tasks.size(); count > 0; count--) {
-            tasks.remove().accept(source);
+        for (int count = commands.size(); count > 0; count--) {
+            commands.remove().run();
         }
-        source.sealBatches();
+        sealEpochs();
         maxSnapshotBytes.clear();
         memory.setUsedBytes(source.countBytes());
         backlog.finishInput();

@@ -14,6 +14,7 @@ import com.dellwyn.skyline.server.proto.LocalStateRequest;
 import com.dellwyn.skyline.server.proto.LocalStateResponse;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ReportResponse;
+import com.dellwyn.skyline.server.runtime.EpochClock;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
@@ -135,7 +136,11 @@ final class ControlClient implements ClusterAdmin {
     }
 
     ReportResponse sendReportTo(int nodeId, NodeReport report) {
-        return createStub(nodeId, CALL_TIMEOUT_MS).sendReport(report);
+        EpochClock clock = runtime.getEpochClock();
+        ReportResponse response = createStub(nodeId, CALL_TIMEOUT_MS)
+                .sendReport(report.toBuilder().setEpochTimeNs(clock.getTimeNs()).build());
+        clock.advanceToTime(response.getEpochTimeNs());
+        return response;
     }
 
     /** Returns the node that the next {@link #sendReport} calls. */

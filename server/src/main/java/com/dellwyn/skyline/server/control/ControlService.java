@@ -119,10 +119,14 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
             singleNode.checkCaller(report.getMember().getNodeId(), report.getClusterId());
             callers.recordCaller(
                     report.getMember().getNodeId(), report.getMember().getPeerAddress());
+            runtime.getEpochClock().advanceToTime(report.getEpochTimeNs());
             return findLeader()
                     .filter(_ -> isLeaderKnown())
                     .map(current -> current.acceptReport(report))
-                    .orElseGet(() -> redirectReport(report));
+                    .orElseGet(() -> redirectReport(report))
+                    .toBuilder()
+                    .setEpochTimeNs(runtime.getEpochClock().getTimeNs())
+                    .build();
         });
     }
 

@@ -2,7 +2,6 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.model.EngineTicks;
 import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
@@ -59,7 +58,7 @@ public final class CoordinatorRole implements AutoCloseable {
         TaskGuard.repeatTask(timer, MAINTENANCE_INTERVAL, this::runMaintenance);
         TaskGuard.repeatWhile(
                 timer,
-                () -> EngineTicks.computeZoneDelayNanos(services.runtime()),
+                () -> services.runtime().getTickSchedule().getEpochTick().computeDelayNanos(services.runtime()),
                 () -> true,
                 () -> zones.listZones().forEach(ZoneActor::onTimer));
     }

@@ -130,7 +130,9 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
                     batch.getDependenciesCount() == 0 ? Map.of() : batch.getDependenciesMap(),
                     batch.getChanges().isEmpty()
                             ? SlotChanges.NONE
-                            : batch.getChanges().toByteArray()));
+                            : batch.getChanges().toByteArray(),
+                    sealed.getEpoch(),
+                    sealed.getClosesEpoch()));
         });
     }
 

@@ -42,7 +42,6 @@ final class ZoneActor {
     private final AtomicInteger restartCount = new AtomicInteger();
 
     private volatile boolean hasFailed;
-    private volatile boolean isTickUrgent = true;
     private volatile long tickRequestNs;
 
     ZoneActor(ZoneKey key, ZoneLifecycle.Shared shared) {
@@ -89,15 +88,16 @@ final class ZoneActor {
         return hasFailed;
     }
 
-    /** Queues a tick, unless the last one is recent and has not ended without a cut. */
+    /** Queues a tick, unless the zone is live and closed epochs have recently done so. */
     void onTimer() {
         if (lifecycle.isAssemblerAside()) {
             submit(sideExecutor, tickTimer, lifecycle::runSideTick);
         }
-        if (isTickUrgent
+        long periodNs =
+                services.runtime().getTickSchedule().getEpochTick().period().toNanos();
+        if (getState() != ZoneState.LIVE
                 || services.runtime().getMonotonicNs() - tickRequestNs
-                        >= EngineTicks.computeMinCutGapNanos(
-                                services.runtime(), getLoad().getDense())) {
+                        > (lifecycle.feed.pacer.getStride() + 1) * periodNs) {
             queueTick();
         }
     }
@@ -160,7 +160,6 @@ final class ZoneActor {
 
     private void queueTick() {
         if (isTickQueued.compareAndSet(false, true)) {
-            isTickUrgent = false;
             tickRequestNs = services.runtime().getMonotonicNs();
             submit(executor, tickTimer, this::runTick);
         }
@@ -171,8 +170,12 @@ final class ZoneActor {
         long startNs = services.runtime().getMonotonicNs();
         boolean wasLive = getState() == ZoneState.LIVE;
         isTickQueued.set(false);
-        isTickUrgent = !runLifecycleTick() || !wasLive;
-        meter.updateLoad(lifecycle, wasLive ? services.runtime().getMonotonicNs() - requestNs : 0);
+        boolean hasNewCut = runLifecycleTick();
+        long durationNs = wasLive ? services.runtime().getMonotonicNs() - requestNs : 0;
+        meter.updateLoad(lifecycle, durationNs);
+        if (hasNewCut) {
+            lifecycle.feed.pacer.recordTick(durationNs, getLoad().getDense());
+        }
         if (wasLive) {
             EngineTicks.logIfSlow(
                     () -> "zone " + ZoneKeys.formatName(key),

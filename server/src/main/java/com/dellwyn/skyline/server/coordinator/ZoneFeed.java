@@ -25,7 +25,10 @@ import org.slf4j.LoggerFactory;
 final class ZoneFeed implements Upstream {
     private static final Logger LOG = LoggerFactory.getLogger(ZoneFeed.class);
 
+    final CutPacer pacer;
+
     private final ZoneKey key;
+    private final Runnable tickRequester;
     private final PartitionLinks links;
     private final BacklogMeter backlog;
     private final ZoneMemory.Account memory;
@@ -33,7 +36,17 @@ final class ZoneFeed implements Upstream {
     private final Queue<CandidateBatch> batches = new ConcurrentLinkedQueue<>();
     private final SubscriptionCommands.Builder feedback = SubscriptionCommands.newBuilder();
 
-    ZoneFeed(ZoneKey key, PartitionLinks links, BacklogMeter backlog, ZoneMemory.Account memory, MeterRegistry meters) {
+    /** {@code tickRequester} runs on a network thread whenever the input of a cut is complete. */
+    ZoneFeed(
+            ZoneKey key,
+            int partitionCount,
+            PartitionLinks links,
+            BacklogMeter backlog,
+            ZoneMemory.Account memory,
+            MeterRegistry meters,
+            Runnable tickRequester) {
+        this.tickRequester = tickRequester;
+        pacer = new CutPacer(partitionCount);
         this.memory = memory;
         this.backlog = backlog;
         this.key = key;
@@ -60,6 +73,9 @@ final class ZoneFeed implements Upstream {
         batches.add(batch);
         backlog.addInput(
                 batch.stream().partition(), batch.kind() == CandidateBatch.Kind.DELTA ? batch.changes().length : 0);
+        if (pacer.recordBatch(batch)) {
+            tickRequester.run();
+        }
     }
 
     void onSnapshotOmitted(long byteCount) {
@@ -70,6 +86,7 @@ final class ZoneFeed implements Upstream {
     @Nullable
     ZoneLogEntry assembleCut(ZoneAssembler assembler) {
         deliverBatches(assembler);
+        assembler.setEpochStride(pacer.getStride());
         long refetchCount = assembler.getRefetchCount();
         long suspensionCount = assembler.getSuspensionCount();
         ZoneLogEntry entry = assembler.assembleCut();

@@ -79,12 +79,12 @@ final class ZoneLifecycle {
     final Zone zone;
     final ZoneQueries queries;
     final BacklogMeter backlog;
+    final ZoneFeed feed;
 
     private final ZoneKey key;
     private final Shared shared;
     private final ZoneServices services;
     private final Threads threads;
-    private final ZoneFeed feed;
     private final ZoneMemory.Account memory;
     private final LogWriter log;
     private final Counter eventCounter;
@@ -127,7 +127,8 @@ final class ZoneLifecycle {
             shared.standbys().discardEndedWithoutReaders(key);
             shared.admission().setStandbyBytes(shared.standbys().estimateBytes());
         });
-        feed = new ZoneFeed(key, shared.links(), backlog, memory, services.meters());
+        feed = new ZoneFeed(
+                key, partitionCount, shared.links(), backlog, memory, services.meters(), threads.tickRequester());
         zone = new Zone(
                 ZoneKeys.getTile(key),
                 partitionCount,
@@ -191,7 +192,7 @@ final class ZoneLifecycle {
         return state == ZoneState.LIVE ? zone.getAssembler().getFilterCount() : 0;
     }
 
-    /** Returns whether the zone has assembled a cut. Otherwise the next tick should follow soon. */
+    /** Returns whether the zone has assembled a cut. */
     boolean runTick() {
         long startNs = services.runtime().getMonotonicNs();
         boolean wasServing = state == ZoneState.LIVE || (state == ZoneState.FOLLOWING && zone.isConsistent());

@@ -84,8 +84,7 @@ public final class JvmOptions {
      * with their load. Profiling is costly too, but must stay on: without it the kernels allocate their vectors. See
      * journal/overload-and-cold-start.md and journal/bugs/slow-kernels-on-small-nodes.md.
      */
-    private static final List<String> SHARED_CORE_FLAGS =
-            List.of("-XX:ActiveProcessorCount=1", "-Dskyline.sealIntervalMs=150", "-XX:+UseSerialGC");
+    private static final List<String> SHARED_CORE_FLAGS = List.of("-XX:ActiveProcessorCount=1", "-XX:+UseSerialGC");
 
     private JvmOptions() {}
 

@@ -99,6 +99,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private final CompletableFuture<Replica<Effects>> replica = new CompletableFuture<>();
     private final AgeMeter ageMeter;
     private final PartitionClock clock;
+    private final PartitionEpochs epochs;
     private volatile PartitionState state;
     private volatile Phase phase = Phase.FOLLOWING;
     private boolean hasServed;
@@ -114,7 +115,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         lastUpdateMs = runtime.getMonotonicMs();
         ageMeter = new AgeMeter(runtime::getMonotonicMs);
         clock = new PartitionClock(partition, environment.clocks(), this::getReplica);
-
+        epochs = new PartitionEpochs(epoch -> environment.observer().onEpochClosed(partition, epoch));
         this.partition = partition;
         this.feed = feed;
         this.environment = environment;
@@ -219,8 +220,20 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         // Entries must be in the order of their ages. Otherwise a hold could begin before the time that preceded it is
         // counted.
         synchronized (ageMeter) {
-            return leader.propose(
-                    command.setElapsedMs(ageMeter.takeUnrecordedMs()).build().toByteArray());
+            return leader.propose(command.setElapsedMs(ageMeter.takeUnrecordedMs())
+                    .setEpoch(epochs.getOpenEpoch())
+                    .build()
+                    .toByteArray());
+        }
+    }
+
+    /** Ends {@code epoch} if this replica serves, and assigns later proposals to {@code nextEpoch}. */
+    void closeEpoch(long epoch, long nextEpoch) {
+        synchronized (ageMeter) {
+            epochs.openEpoch(nextEpoch);
+            if (isServing()) {
+                getReplica().closeEpoch(epoch);
+            }
         }
     }
 
@@ -301,6 +314,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     @Override
     public Effects apply(long index, byte[] entry) {
         Command command = parseOrStop(entry);
+        epochs.onEntry(command.getEpoch());
         long previousSequence = state.getSequence();
         long sequence = getRestarts().assignSequence(previousSequence, index, command);
         Effects effects = state.apply(sequence, command);
@@ -325,6 +339,11 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                     .onEntryApplied(partition, sequence, slots, effects.copyRecords(), effects.getDependencies());
         }
         return effects;
+    }
+
+    @Override
+    public void onEpochClosed(long epoch) {
+        epochs.onEpochClosed(epoch);
     }
 
     @Override

@@ -35,5 +35,8 @@ public interface PartitionObserver {
     void onEntryApplied(
             int partition, long sequence, int[] slots, byte[] @Nullable [] records, Map<Integer, Long> dependencies);
 
+    /** Reports that the entries so far are those of the epochs up to {@code epoch}. Epochs rise, and may have gaps. */
+    void onEpochClosed(int partition, long epoch);
+
     void onLeadershipLost(int partition);
 }

@@ -19,8 +19,10 @@ import com.dellwyn.skyline.server.proto.ReplicaMemory;
 import com.dellwyn.skyline.server.replication.Incarnations;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.runtime.EpochClock;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -88,6 +90,12 @@ public final class PartitionRole implements AutoCloseable {
         ExportCaptures exports = new ExportCaptures(runtime, dataDirectory, host.getDisk(), runtime.getMaxHeapBytes());
         service = new PartitionService(
                 partitions, exports, remotes, proposalExecutor, host.getExecutor(), runtime, registry);
+        // On the proposals' thread, so that an epoch closes after the proposals of its last tick however late both are.
+        TaskGuard.repeatWhile(
+                proposalExecutor,
+                () -> runtime.getTickSchedule().getEpochTick().computeDelayNanos(runtime),
+                () -> true,
+                this::closeEpoch);
         TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeExpiredExports);
         TaskGuard.repeatTask(proposalExecutor, AgeMeter.SAMPLE_INTERVAL, () -> {
             partitions.values().forEach(HostedPartition::sampleAge);
@@ -175,6 +183,13 @@ public final class PartitionRole implements AutoCloseable {
     public void close() {
         proposalExecutor.close();
         feeds.close();
+    }
+
+    private void closeEpoch() {
+        Tick tick = runtime.getTickSchedule().getEpochTick();
+        long stride = tick.period().dividedBy(EpochClock.EPOCH_DURATION);
+        long epoch = stride * tick.countPeriods(runtime);
+        partitions.values().forEach(hosted -> hosted.closeEpoch(epoch, epoch + stride));
     }
 
     private FeedFiles getFeedFiles(int partition) {

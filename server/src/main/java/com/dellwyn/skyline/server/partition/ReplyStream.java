@@ -15,7 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 
 /**
- * Sends the replies to one gateway. Those that the groups' thread adds before it reaches the queued send, or before the seal, share a
+ * Sends the replies to one gateway. Those that the groups' thread adds before it reaches the queued send, or before their tick, share a
  * message, so a slow partition delays no other. Thread-safe.
  */
 final class ReplyStream {
@@ -43,9 +43,9 @@ final class ReplyStream {
         }
     }
 
-    /** Replies leave at the seal. Those of a late commit wait only half a period. */
+    /** Replies leave at their tick. Those of a late commit wait only half a period. */
     private static Tick getReplyTick(TickSchedule schedule) {
-        return new Tick(schedule.seal().period().dividedBy(2), schedule.seal().phase());
+        return new Tick(schedule.reply().period().dividedBy(2), schedule.reply().phase());
     }
 
     private synchronized void sendReplies() {

@@ -20,6 +20,12 @@ public interface Replica<R> {
     /** Completes after {@code command} is on disk at a majority and applied here. Calls from one thread keep order. */
     CompletableFuture<R> propose(byte[] command);
 
+    /**
+     * On the leader, calls {@link StateMachine#onEpochClosed} once the commands that this thread has proposed are applied.
+     * It writes nothing, and has no effect if the leadership ends first.
+     */
+    void closeEpoch(long epoch);
+
     /** Runs {@code reader} on the group's thread, after a quorum has confirmed this leader since the call began. */
     <T> CompletableFuture<T> readLinearizable(Supplier<T> reader);
 

@@ -16,6 +16,9 @@ public interface StateMachine<R> {
     /** Applies a committed command. Indices rise and may have gaps. */
     R apply(long index, byte[] command);
 
+    /** Called after the last command that preceded {@link Replica#closeEpoch}. Later commands may have been applied too. */
+    default void onEpochClosed(long epoch) {}
+
     /**
      * Captures the state quickly. The supplier runs later, on another thread, and returns that state as chunks of at
      * most about 1 MB.

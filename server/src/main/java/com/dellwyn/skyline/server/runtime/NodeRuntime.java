@@ -28,6 +28,8 @@ public interface NodeRuntime {
 
     Instant getWallTime();
 
+    EpochClock getEpochClock();
+
     /** Returns the CPU time of the calling thread, which must come from {@link #createThreadFactory}. */
     long getThreadCpuNs();
 

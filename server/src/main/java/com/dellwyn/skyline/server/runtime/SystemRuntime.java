@@ -24,6 +24,7 @@ import java.util.random.RandomGenerator;
 public final class SystemRuntime implements NodeRuntime {
     public static final NodeRuntime INSTANCE = new SystemRuntime(() -> TickSchedule.selectSchedule(1, 1));
 
+    private final EpochClock epochClock = new EpochClock(System::nanoTime, Instant.now());
     private final SecureRandom uniqueIds = new SecureRandom();
     private final ThreadFactory virtualThreads = Thread.ofVirtual().factory();
 
@@ -49,6 +50,11 @@ public final class SystemRuntime implements NodeRuntime {
     @Override
     public Instant getWallTime() {
         return Instant.now();
+    }
+
+    @Override
+    public EpochClock getEpochClock() {
+        return epochClock;
     }
 
     @Override

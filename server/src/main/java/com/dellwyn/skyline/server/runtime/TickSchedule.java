@@ -1,8 +1,7 @@
 package com.dellwyn.skyline.server.runtime;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param send when gateways send update batches
  * @param proposal when leaders propose the batches
- * @param seal when leaders send candidate batches, and the replies that they hold
- * @param zone when zones assemble a cut
+ * @param reply when leaders send the replies that they hold
  * @param feedback when coordinators send their zones' filters, or null for at once
  * @param raftHeartbeat when leaders send heartbeats
  * @param probe when gateways confirm the partitions' sequences
@@ -25,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record TickSchedule(
         Tick send,
         Tick proposal,
-        Tick seal,
-        Tick zone,
+        Tick reply,
         @Nullable Tick feedback,
         Tick raftHeartbeat,
         Tick probe,
@@ -35,17 +32,22 @@ public record TickSchedule(
         int flushFactor,
         int windowFactor) {
     /**
-     * Instants that all nodes share: {@code phase} after each multiple of {@code period} on the wall clock. A clock that
-     * is wrong or jumps only adds latency, because no delay exceeds its period. See journal/write-path.md.
+     * Instants that all nodes share: {@code phase} after each multiple of {@code period} on the {@link EpochClock}.
+     * See journal/write-path.md.
      */
     public record Tick(Duration period, Duration phase) {
         public static Tick ofMillis(double periodMs, long phaseMs) {
             return new Tick(Duration.ofNanos((long) (periodMs * 1e6)), Duration.ofMillis(phaseMs));
         }
 
+        /** Returns the number of the latest instant. */
+        public long countPeriods(NodeRuntime runtime) {
+            return (runtime.getEpochClock().getTimeNs() - phase.toNanos()) / period.toNanos();
+        }
+
         /** Returns the time until the next instant, in (0, period]. */
         public long computeDelayNanos(NodeRuntime runtime) {
-            long nowNanos = ChronoUnit.NANOS.between(Instant.EPOCH, runtime.getWallTime());
+            long nowNanos = runtime.getEpochClock().getTimeNs();
             return period.toNanos() - Math.floorMod(nowNanos - phase.toNanos(), period.toNanos());
         }
     }
@@ -54,7 +56,6 @@ public record TickSchedule(
             Tick.ofMillis(12.5, 0),
             Tick.ofMillis(25, 11),
             Tick.ofMillis(50, 30),
-            Tick.ofMillis(50, 45),
             null,
             Tick.ofMillis(100, 0),
             Tick.ofMillis(250, 0),
@@ -67,7 +68,6 @@ public record TickSchedule(
             Tick.ofMillis(25, 0),
             Tick.ofMillis(50, 16),
             Tick.ofMillis(50, 45),
-            Tick.ofMillis(50, 65),
             null,
             Tick.ofMillis(100, 0),
             Tick.ofMillis(250, 0),
@@ -81,8 +81,7 @@ public record TickSchedule(
             Tick.ofMillis(200, 0),
             Tick.ofMillis(200, 45),
             Tick.ofMillis(200, 100),
-            Tick.ofMillis(200, 180),
-            Tick.ofMillis(400, 70),
+            Tick.ofMillis(400, 20),
             Tick.ofMillis(200, 50),
             Tick.ofMillis(200, 160),
             Duration.ofMillis(8),
@@ -91,6 +90,7 @@ public record TickSchedule(
             4);
 
     private static final String OVERRIDE = System.getProperty("skyline.ticks", "");
+    private static final long EPOCH_DELAY_NS = 200_000;
     private static final int MAX_SHORT_NODE_COUNT = 8;
     private static final int MAX_MEDIUM_NODES_PER_CORE = 8;
 
@@ -110,6 +110,13 @@ public record TickSchedule(
                 throw new IllegalArgumentException(
                         "skyline.ticks is '%s', but must be short, medium or long".formatted(OVERRIDE));
         };
+    }
+
+    /** Returns when leaders close an epoch, which is just after a proposal. Seals and cuts follow without a timer. */
+    public Tick getEpochTick() {
+        return new Tick(
+                Comparators.max(EpochClock.EPOCH_DURATION, proposal.period()),
+                proposal.phase().plusNanos(EPOCH_DELAY_NS));
     }
 
     /** Returns whether every message of the write path waits for its tick, so that each hop takes a whole period. */

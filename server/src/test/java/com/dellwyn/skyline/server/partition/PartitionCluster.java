@@ -40,6 +40,9 @@ final class PartitionCluster implements AutoCloseable {
                 int partition, long sequence, int[] slots, byte[][] records, Map<Integer, Long> dependencies) {}
 
         @Override
+        public void onEpochClosed(int partition, long epoch) {}
+
+        @Override
         public void onLeadershipLost(int partition) {}
     };
 

@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.server.simulation;
 
+import com.dellwyn.skyline.server.runtime.EpochClock;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -32,6 +35,8 @@ public final class SimulatedProcess implements NodeRuntime {
     private final SimulatedCpu cpu;
     private final long monotonicOffsetNs;
     private long clockSkewNs;
+    private final Supplier<EpochClock> epochClock =
+            Suppliers.memoize(() -> new EpochClock(this::getMonotonicNs, getWallTime()));
     private final Queue<Runnable> deferredActions = new ArrayDeque<>();
     private final ThreadFactory virtualThreads;
     private final Deadline.Ticker ticker = new Deadline.Ticker() {
@@ -129,6 +134,11 @@ public final class SimulatedProcess implements NodeRuntime {
     @Override
     public Instant getWallTime() {
         return START_TIME.plusNanos(simulation.getTimeNs() + clockSkewNs);
+    }
+
+    @Override
+    public EpochClock getEpochClock() {
+        return epochClock.get();
     }
 
     /** A run takes effect in one instant, so each reading reports half of its remaining cost. */

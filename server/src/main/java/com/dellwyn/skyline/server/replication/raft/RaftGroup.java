@@ -49,6 +49,7 @@ public final class RaftGroup {
     private final ReplicaLink link;
     private final Snapshotter snapshotter;
     private final DelayedVoters delayedVoters;
+    private final EpochMarks marks;
     private final RaftTiming timing;
     private final RaftNodeImpl node;
     private final Runnable stepListener;
@@ -76,6 +77,7 @@ public final class RaftGroup {
         rejoin = new RejoinProtocol(this, host);
         link = new ReplicaLink(this, host);
         delayedVoters = new DelayedVoters(this, host);
+        marks = new EpochMarks(this, stateMachine);
         snapshotter = new Snapshotter(this, host, stateMachine, snapshot.orElse(null));
         timing = new RaftTiming(host, this::runTimer, link::hasLiveLeader);
         // The limit also sizes MicroRaft's ring buffer, which must hold every restored entry.
@@ -129,6 +131,12 @@ public final class RaftGroup {
                 node.toFollower(getState().term());
             }
         });
+    }
+
+    void closeEpoch(long epoch) {
+        if (isLeading()) {
+            runStep(() -> marks.closeEpoch(epoch));
+        }
     }
 
     void onMessage(int senderNodeId, RaftEnvelope envelope) {
@@ -257,6 +265,7 @@ public final class RaftGroup {
             }
             rejoin.checkCatchUp();
             checkLeadershipAcquired();
+            marks.announceAppliedMarks();
         } catch (RuntimeException | Error e) {
             stopAfterFailure(e);
         }
@@ -472,6 +481,7 @@ public final class RaftGroup {
             LOG.debug("No longer leading group {} after term {}", id, announcedTerm);
             announcedTerm = 0;
             link.onLeadershipLost();
+            marks.onLeadershipLost();
             stateMachine.onLeadershipLost();
         }
     }

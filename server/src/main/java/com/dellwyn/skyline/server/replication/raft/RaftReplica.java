@@ -108,6 +108,16 @@ public final class RaftReplica<R> implements Replica<R> {
     }
 
     @Override
+    public void closeEpoch(long epoch) {
+        host.loop().tryExecute(() -> {
+            RaftGroup current = group;
+            if (current != null) {
+                current.closeEpoch(epoch);
+            }
+        });
+    }
+
+    @Override
     public <T> CompletableFuture<T> readLinearizable(Supplier<T> reader) {
         CompletableFuture<T> result = new CompletableFuture<>();
         return submitRequest(

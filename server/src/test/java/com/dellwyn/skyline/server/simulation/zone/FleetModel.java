@@ -127,6 +127,7 @@ final class FleetModel {
     private final List<Partition> partitions;
     private final List<Position> yards;
     private int truckCount;
+    private long epoch = 1_000;
     private boolean isIdle;
 
     /** {@code nodes} has the latest process of each node. */
@@ -188,11 +189,13 @@ final class FleetModel {
     }
 
     private void runRound() {
+        epoch++;
         for (Partition partition : partitions) {
             if (partition.leader != null && partition.leader.isResponsive()) {
                 if (!isIdle) {
                     commitUpdate(partition, partition.leader);
                 }
+                partition.leader.candidates.onEpochClosed(partition.id, epoch);
             } else if (partition.hasMajority && ++partition.missedRoundCount > 10) {
                 electLeader(partition);
             }

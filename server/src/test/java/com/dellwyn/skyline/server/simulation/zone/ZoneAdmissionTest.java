@@ -83,6 +83,7 @@ final class ZoneAdmissionTest {
                 .hasSize(1);
 
         node.candidates.onEntryApplied(0, 1, new int[] {0}, new byte[1][], Map.of());
+        node.candidates.onEpochClosed(0, 1);
         simulation.runFor(Duration.ofSeconds(1));
         assertThat(recorder.lastCuts.values()).filteredOn(List.of(1L)::equals).hasSize(2);
         assertThat(recorder.isClosed).isFalse();
@@ -287,6 +288,7 @@ final class ZoneAdmissionTest {
         byte[][] records =
                 IntStream.of(slots).mapToObj(slot -> createRecord(slot, random)).toArray(byte[][]::new);
         node.candidates.onEntryApplied(0, sequence, slots, records, Map.of());
+        node.candidates.onEpochClosed(0, sequence);
     }
 
     private void sendCommand(QueryCommand.Builder command) {

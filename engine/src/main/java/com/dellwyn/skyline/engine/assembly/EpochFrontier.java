@@ -1,0 +1,64 @@
+package com.dellwyn.skyline.engine.assembly;
+
+/**
+ * Selects the epoch of a zone's next cut: the last that all partitions have closed. A partition that is far behind the
+ * foremost is left out until it has caught up. Its batches then join the cuts as they arrive, so zones may briefly differ.
+ * Not thread-safe.
+ */
+public final class EpochFrontier {
+    /** One second, which an election and the change of a stream's source fit in. */
+    public static final int MAX_LAG_EPOCHS = 20;
+
+    private static final int MAX_BACKLOG_STRIDE = 2;
+
+    /** By partition. */
+    private final long[] closedEpochs;
+
+    private long newestEpoch;
+    private long minEpoch;
+    private long epoch;
+
+    public EpochFrontier(int partitionCount) {
+        closedEpochs = new long[partitionCount];
+    }
+
+    /** Returns the result of the last {@link #advanceEpoch}, or 0. */
+    public long getEpoch() {
+        return epoch;
+    }
+
+    public void closeEpoch(int partition, long closedEpoch) {
+        closedEpochs[partition] = Math.max(closedEpochs[partition], closedEpoch);
+        newestEpoch = Math.max(newestEpoch, closedEpoch);
+    }
+
+    /** Forgets the closings of {@code partition} that no cut has used, because their batches were dropped. */
+    void reopenEpochs(int partition) {
+        closedEpochs[partition] = Math.min(closedEpochs[partition], epoch);
+    }
+
+    /** Skips the epochs before {@code firstEpoch}, which a snapshot has merged. */
+    void skipEpochsBefore(long firstEpoch) {
+        minEpoch = Math.max(minEpoch, firstEpoch);
+    }
+
+    /**
+     * Advances to the last closed multiple of {@code stride}, and returns whether there was one. After a backlog it takes an
+     * even epoch, so that zones which skip epochs still share most cuts.
+     */
+    public boolean advanceEpoch(int stride) {
+        long closedEpoch = newestEpoch;
+        for (long candidate : closedEpochs) {
+            if (candidate >= epoch && candidate >= newestEpoch - MAX_LAG_EPOCHS) {
+                closedEpoch = Math.min(closedEpoch, candidate);
+            }
+        }
+        long step = Math.max(stride, Math.min(closedEpoch - epoch, MAX_BACKLOG_STRIDE));
+        long nextEpoch = closedEpoch - closedEpoch % step;
+        if (nextEpoch <= epoch || nextEpoch < minEpoch) {
+            return false;
+        }
+        epoch = nextEpoch;
+        return true;
+    }
+}

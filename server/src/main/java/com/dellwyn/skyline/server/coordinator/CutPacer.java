@@ -1,0 +1,57 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.engine.assembly.EpochFrontier;
+import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.server.runtime.EpochClock;
+
+/**
+ * Decides when a zone assembles a cut: as soon as the last partition has closed an epoch. Much of a tick's cost is fixed, so a
+ * zone whose ticks fill most of their time takes every second or fourth epoch. Thread-safe.
+ */
+final class CutPacer {
+    private static final double MAX_UTILIZATION = 0.5;
+
+    /** Below half of the maximum, since halving the stride at most doubles the utilization. */
+    private static final double MIN_UTILIZATION = 0.22;
+
+    /** The weight of one tick in the mean duration. */
+    private static final double SMOOTHING_FACTOR = 1.0 / 16;
+
+    private static final int MAX_STRIDE = 2;
+
+    /** A tick visits most dense trucks however short it is. */
+    private static final int MAX_DENSE_STRIDE = 4;
+
+    private final EpochFrontier frontier;
+    private double meanTickNs;
+    private int stride = 1;
+
+    CutPacer(int partitionCount) {
+        frontier = new EpochFrontier(partitionCount);
+    }
+
+    synchronized int getStride() {
+        return stride;
+    }
+
+    /** Returns whether {@code batch} completes the input of a cut. */
+    synchronized boolean recordBatch(CandidateBatch batch) {
+        if (!batch.closesEpoch()) {
+            return false;
+        }
+        frontier.closeEpoch(batch.stream().partition(), batch.epoch());
+        return frontier.advanceEpoch(stride);
+    }
+
+    /** {@code durationNs} is from the request of a tick until its end, so it also grows when the node lacks CPU time. */
+    synchronized void recordTick(long durationNs, boolean isDense) {
+        meanTickNs += SMOOTHING_FACTOR * (durationNs - meanTickNs);
+        double utilization = meanTickNs / (double) (stride * EpochClock.EPOCH_DURATION.toNanos());
+        if (utilization > MAX_UTILIZATION) {
+            stride *= 2;
+        } else if (utilization < MIN_UTILIZATION) {
+            stride /= 2;
+        }
+        stride = Math.clamp(stride, 1, isDense ? MAX_DENSE_STRIDE : MAX_STRIDE);
+    }
+}
