@@ -126,6 +126,11 @@ public final class Certificate {
         return ((int) data[trailer + FLAGS] & PARTIAL_FLAG) != 0;
     }
 
+    /** Returns whether the list has every rival that can matter, so that a new one must be added to it. */
+    boolean isComplete() {
+        return !isClosed() && !isPartial();
+    }
+
     /** Returns whether the certificate is partial because a complete one would exceed the {@link WorkLimits}. */
     public boolean isCrowded() {
         return ((int) data[trailer + FLAGS] & CROWDED_FLAG) != 0;
@@ -317,10 +322,6 @@ public final class Certificate {
             keptCount += findRival(slots[position]) >>> 31;
         }
         return keptCount;
-    }
-
-    void extendInfluence(Box box) {
-        setInfluence(getInfluence().unite(box));
     }
 
     /** Returns whether the invariant requires that the rival of {@code curve} be listed. */

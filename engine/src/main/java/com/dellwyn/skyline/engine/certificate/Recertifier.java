@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.certificate;
 
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet.Listener;
+import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Box;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.index.Frontier;
@@ -12,6 +13,7 @@ import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,11 @@ final class Recertifier {
 
     private final IntArrayList listedSlots = new IntArrayList();
 
+    /** The rivals whose reverse lists are emptied, and then the pairs of a rival and a slot that are added. */
+    private final IntArrayList firedRivals = new IntArrayList();
+
+    private final IntArrayList reversePairs = new IntArrayList();
+
     /** The trucks that opened or closed. */
     private final IntArrayList flippedSlots = new IntArrayList();
 
@@ -100,6 +107,12 @@ final class Recertifier {
             certificates.blocks.put(resizedSlots.getInt(position), resizedData.elements(), offset, size);
             offset += size;
         }
+        firedRivals.forEach(fleet.reverseLists::clearList);
+        firedRivals.clear();
+        for (int position = 0; position < reversePairs.size(); position += 2) {
+            fleet.reverseLists.addSlot(reversePairs.getInt(position), reversePairs.getInt(position + 1));
+        }
+        reversePairs.clear();
         listedSlots.forEach(fleet.isListed::set);
         flippedSlots.forEach(fleet.isClosed::flip);
         listedSlots.clear();
@@ -125,13 +138,17 @@ final class Recertifier {
         influences.trim(retainedCount);
         resizedSlots.trim(retainedCount);
         listedSlots.trim(retainedCount);
+        reversePairs.trim(retainedCount);
         resizedData.trim(retainedCount);
     }
 
     long countBytes() {
         return FIXED_BYTES
                 + (long) Long.BYTES * influences.elements().length
-                + (long) Integer.BYTES * (resizedSlots.elements().length + listedSlots.elements().length)
+                + (long) Integer.BYTES
+                        * (resizedSlots.elements().length
+                                + listedSlots.elements().length
+                                + reversePairs.elements().length)
                 + (long) Float.BYTES * resizedData.elements().length;
     }
 
@@ -148,7 +165,8 @@ final class Recertifier {
                 builder.build(slot, previous, mayKeepWitnesses, listener, after);
             }
             listener.onReplaced(slot, previous, after);
-            storeNewCertificate(slot);
+            rivalSlots.clear();
+            storeNewCertificate(slot, previous);
         } else {
             listener.onReplaced(slot, previous, null);
             if (fleet.isPartial.get(slot)) {
@@ -164,51 +182,84 @@ final class Recertifier {
      * {@code rivalSlot}, and at those that watch either.
      */
     void fireEvents(int rivalSlot, CertifiedFleet.@Nullable Previous previous, Listener listener) {
-        boolean mayLeave = previous != null && previous.isListed();
-        boolean mayEnter = listsAllRivals && trucks.contains(rivalSlot) && !fleet.isClosed.get(rivalSlot);
-        if (!mayLeave && !mayEnter && (previous == null || fleet.isWatching.isEmpty())) {
+        if (previous != null && !fleet.reverseLists.isEmpty(rivalSlot)) {
+            fireAtReverseList(rivalSlot, previous);
+        }
+        if (!listsAllRivals) {
             return;
         }
+        boolean mayLeave = previous != null && previous.isListed();
+        boolean mayEnter = trucks.contains(rivalSlot) && !fleet.isClosed.get(rivalSlot);
         long newCriteria = trucks.getCriteria(rivalSlot);
         Box newBox = index.getPlane().enclose(trucks.getBall(rivalSlot));
-        if (previous == null) {
-            index.collectInfluenced(frontier, newCriteria, newBox, hits);
-            fireAtHits(rivalSlot, false, true, listener);
+        if (previous == null || (!mayLeave && previous.isClosed())) {
+            if (mayEnter) {
+                index.collectInfluenced(frontier, newCriteria, newBox, hits);
+                fireAtHits(rivalSlot, null, true, listener);
+            }
             return;
         }
         Box oldBox = index.getPlane().enclose(previous.ball());
         if (!fleet.hasNewCloud.get(rivalSlot) && !(previous.isClosed() && mayEnter)) {
             index.collectOvertaken(frontier, previous.criteria(), newCriteria, oldBox, hits);
             hits.removeIf(slot -> hasSameEffect(previous.criteria(), newCriteria, trucks.getCriteria(slot)));
-            fireAtHits(rivalSlot, mayLeave, mayEnter, listener);
+            fireAtHits(rivalSlot, previous, mayEnter, listener);
         } else if (mayEnter && previous.ball().computeChord(trucks.getBall(rivalSlot)) < MAX_JOINT_CHORD) {
             index.collectInfluenced(
                     frontier, Criteria.selectBest(previous.criteria(), newCriteria), oldBox.unite(newBox), hits);
-            fireAtHits(rivalSlot, mayLeave, true, listener);
+            fireAtHits(rivalSlot, previous, true, listener);
         } else {
             index.collectInfluenced(frontier, previous.criteria(), oldBox, hits);
-            fireAtHits(rivalSlot, mayLeave, false, listener);
+            fireAtHits(rivalSlot, previous, false, listener);
             fireEvents(rivalSlot, null, listener);
         }
     }
 
-    private void fireAtHits(int rivalSlot, boolean mayLeave, boolean mayEnter, Listener listener) {
+    /** The entries that get no event stay in the list. */
+    private void fireAtReverseList(int rivalSlot, CertifiedFleet.Previous previous) {
+        fleet.reverseLists.collectSlots(rivalSlot, hits);
+        firedRivals.add(rivalSlot);
+        boolean hasSameCloud = !fleet.hasNewCloud.get(rivalSlot);
+        long newCriteria = trucks.getCriteria(rivalSlot);
         for (int position = 0; position < hits.size(); position++) {
-            if (mayLeave && position % Prefetcher.GROUP_SIZE == 0) {
-                certificates.prefetchSignatures(prefetcher, hits, position);
-            }
             int slot = hits.getInt(position);
-            if (fleet.isDelegated.get(slot)) {
+            if (!trucks.contains(slot) || (listsAllRivals && fleet.isComplete(slot))) {
                 continue;
             }
-            boolean isOpen = !fleet.isClosed.get(slot);
-            boolean mustEnter = mayEnter && isOpen && !fleet.isPartial.get(slot);
-            if ((mustEnter || (mayLeave && certificates.mayList(slot, rivalSlot))) && !fleet.isChanged.get(slot)) {
+            if (fleet.isChanged.get(slot)) {
+                certificates.view(slot, before);
+                if (before.listsRival(rivalSlot)) {
+                    addReversePair(rivalSlot, slot);
+                }
+            } else if (hasSameCloud && hasSameEffect(previous.criteria(), newCriteria, trucks.getCriteria(slot))) {
+                addReversePair(rivalSlot, slot);
+            } else {
                 firedCount++;
-                (isOpen ? openEvents : closedEvents).addEvent(slot, rivalSlot, mayLeave, mustEnter);
+                (fleet.isClosed.get(slot) ? closedEvents : openEvents).addEvent(slot, rivalSlot, true, false);
             }
-            if (fleet.isWatching.get(slot) && !fleet.isChanged.get(slot)) {
-                listener.onWatchedRivalChanged(slot, rivalSlot);
+        }
+        hits.clear();
+    }
+
+    /** The index has the influences of the complete certificates and of the watching ones. */
+    private void fireAtHits(
+            int rivalSlot, CertifiedFleet.@Nullable Previous previous, boolean mayEnter, Listener listener) {
+        boolean mayLeave = previous != null && previous.isListed();
+        Ball ball = trucks.getBall(rivalSlot);
+        for (int position = 0; position < hits.size(); position++) {
+            int slot = hits.getInt(position);
+            if (fleet.isChanged.get(slot)) {
+                continue;
+            }
+            if (fleet.isWatching.get(slot)) {
+                Ball watcher = trucks.getBall(slot);
+                if ((mayEnter && fleet.watchBounds.mayMeet(slot, watcher, ball))
+                        || (previous != null && fleet.watchBounds.mayMeet(slot, watcher, previous.ball()))) {
+                    listener.onWatchedRivalChanged(slot, rivalSlot);
+                }
+            } else if ((mayLeave || mayEnter) && fleet.isComplete(slot)) {
+                firedCount++;
+                openEvents.addEvent(slot, rivalSlot, mayLeave, mayEnter);
             }
         }
         hits.clear();
@@ -220,21 +271,17 @@ final class Recertifier {
                 && (first == criteria) == (second == criteria);
     }
 
-    /** Adds those of {@code newRivalSlots} that it lacks to a partial certificate, and {@code box} to its influence. */
-    void extendCertificate(int slot, IntList newRivalSlots, @Nullable Box box) {
-        certificates.view(slot, before);
+    /** Adds those of {@code newRivalSlots} that it lacks to a partial certificate. */
+    void extendCertificate(int slot, IntList newRivalSlots) {
         certificates.load(slot, after);
         for (int position = 0; position < newRivalSlots.size(); position++) {
             int rivalSlot = newRivalSlots.getInt(position);
             if (!after.listsRival(rivalSlot)) {
-                markListed(rivalSlot);
+                addReversePair(rivalSlot, slot);
                 after.addRival(index, rivalSlot);
             }
         }
-        if (box != null) {
-            after.extendInfluence(box);
-        }
-        storeCertificate(slot, !after.hasSameInfluence(before));
+        storeCertificate(slot);
     }
 
     /**
@@ -246,8 +293,9 @@ final class Recertifier {
         certificates.view(slot, before);
         rivalSlots.clear();
         for (int event = queue.getFirstIndex(position); event < queue.getFirstIndex(position + 1); event++) {
-            if (isAffectedBy(queue.getEvent(event))) {
-                rivalSlots.add(EventQueue.getRivalSlot(queue.getEvent(event)));
+            int rivalSlot = EventQueue.getRivalSlot(queue.getEvent(event));
+            if ((rivalSlots.isEmpty() || rivalSlots.topInt() != rivalSlot) && isAffectedBy(queue.getEvent(event))) {
+                rivalSlots.add(rivalSlot);
             }
         }
         if (rivalSlots.isEmpty()) {
@@ -275,9 +323,15 @@ final class Recertifier {
         listener.onRivalsChanged(slot, before, after, events);
         boolean hasOpened = listsAllRivals && before.isClosed() && !after.isClosed();
         if (events.isRebuilt()) {
-            storeNewCertificate(slot);
+            storeNewCertificate(slot, before);
         } else {
-            storeCertificate(slot, !after.hasSameInfluence(before));
+            for (int listIndex = events.commonRivalCount; listIndex < after.getRivalCount(); listIndex++) {
+                recordListing(slot, after.getRivalSlot(listIndex));
+            }
+            if (isIndexed(after) && !after.hasSameInfluence(before)) {
+                setInfluence(slot, index.encodeInfluence(slot, after.getInfluence()));
+            }
+            storeCertificate(slot);
         }
         return hasOpened;
     }
@@ -313,7 +367,6 @@ final class Recertifier {
             after.fitCurve(curve, trucks, rivalSlot);
             int guarded = after.matchGuarded(curve);
             if (guarded != 0 || (listsAllRivals && after.needsRival(curve))) {
-                markListed(rivalSlot);
                 after.addRival(rivalSlot, curve.a, curve.b, curve.margin, index.getPlane(), trucks.getBall(rivalSlot));
                 events.setSide(event, true, curve);
                 return guarded;
@@ -323,10 +376,28 @@ final class Recertifier {
         return 0;
     }
 
-    private void storeNewCertificate(int slot) {
+    /** Returns whether the index finds {@code certificate} for a changed rival. Otherwise the reverse lists do. */
+    private boolean isIndexed(Certificate certificate) {
+        return listsAllRivals && certificate.isComplete();
+    }
+
+    /** {@code rivalSlots} are the rivals whose events have removed {@code slot} from their reverse lists. */
+    private void storeNewCertificate(int slot, @Nullable Certificate previous) {
         assert after.hasAllWitnesses() : "a new certificate of slot " + slot + " has an unguarded sector";
         for (int listIndex = 0; listIndex < after.getRivalCount(); listIndex++) {
-            markListed(after.getRivalSlot(listIndex));
+            int rivalSlot = after.getRivalSlot(listIndex);
+            if (previous == null
+                    || isIndexed(previous)
+                    || isIndexed(after)
+                    || !previous.listsRival(rivalSlot)
+                    || Arrays.binarySearch(rivalSlots.elements(), 0, rivalSlots.size(), rivalSlot) >= 0) {
+                recordListing(slot, rivalSlot);
+            }
+        }
+        if (isIndexed(after)) {
+            setInfluence(slot, index.encodeInfluence(slot, after.getInfluence()));
+        } else if (previous != null && isIndexed(previous)) {
+            setInfluence(slot, TruckIndex.EMPTY_INFLUENCE);
         }
         if (fleet.isClosed.get(slot) != (after.isClosed() && !fleet.isDelegated.get(slot))) {
             flippedSlots.add(slot);
@@ -334,25 +405,35 @@ final class Recertifier {
         if (fleet.isPartial.get(slot) != after.isPartial()) {
             flippedPartialSlots.add(slot);
         }
-        storeCertificate(slot, true);
+        storeCertificate(slot);
     }
 
-    private void markListed(int slot) {
-        if (!fleet.isListed.get(slot)) {
-            listedSlots.add(slot);
+    /** Makes sure that the next change of {@code rivalSlot} reaches the new certificate of {@code slot}. */
+    private void recordListing(int slot, int rivalSlot) {
+        if (!isIndexed(after)) {
+            addReversePair(rivalSlot, slot);
+        } else if (!fleet.isListed.get(rivalSlot)) {
+            listedSlots.add(rivalSlot);
         }
     }
 
-    private void storeCertificate(int slot, boolean hasNewInfluence) {
-        certificates.updateSignature(slot, after);
+    private void addReversePair(int rivalSlot, int slot) {
+        if (fleet.hasReverseLists) {
+            reversePairs.add(rivalSlot);
+            reversePairs.add(slot);
+        }
+    }
+
+    private void setInfluence(int slot, long encodedInfluence) {
+        influences.add(slot);
+        influences.add(encodedInfluence);
+    }
+
+    private void storeCertificate(int slot) {
         if (!certificates.blocks.tryOverwrite(slot, after.getData(), 0, after.getSize())) {
             resizedSlots.add(slot);
             resizedSlots.add(after.getSize());
             resizedData.addElements(resizedData.size(), after.getData(), 0, after.getSize());
-        }
-        if (hasNewInfluence) {
-            influences.add(slot);
-            influences.add(index.encodeInfluence(slot, after.getInfluence()));
         }
     }
 }
