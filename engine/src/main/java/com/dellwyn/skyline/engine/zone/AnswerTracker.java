@@ -7,7 +7,6 @@ import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.certificate.Verdict;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,17 +33,16 @@ final class AnswerTracker {
     private Mode mode = Mode.COMPARE;
     private int owner;
 
-    /** The owner, or one of its trucks. */
+    /** The owner, or a cohort of its trucks. */
     private int reportedOwner;
 
     private @Nullable Certificate before;
     private @Nullable Certificate after;
     private boolean isTruckChanged;
 
-    /** The plain queries in the evaluator's block, each as its index times WIDTH plus its lane. */
-    private final IntArrayList pendingQueries = new IntArrayList();
-
-    // By lane of that block.
+    // By lane of the evaluator's block, which has the plain queries of one pickup.
+    private final int[] firstPendingQueries = new int[WIDTH];
+    private final int[] endPendingQueries = new int[WIDTH];
     private int pendingVerdictsBefore;
     private int pendingVerdictsAfter;
     private final double[] valuesBefore = new double[WIDTH];
@@ -85,21 +83,21 @@ final class AnswerTracker {
         descend(Mode.COMPARE, isFirstSufficient ? first : null, isSecondSufficient ? second : null, null);
     }
 
-    /** Records that a truck of a group leaves the answers that the sufficient {@code certificate} gave before the batch. */
-    void reportDeparture(TruckOwners.Member member, Certificate certificate) {
-        selectMember(member);
+    /** Records that {@code cohort} leaves the answers that the sufficient {@code certificate} gave before the batch. */
+    void reportDeparture(TruckOwners.Cohort cohort, Certificate certificate) {
+        selectCohort(cohort);
         descend(Mode.COMPARE, certificate, null, null);
     }
 
-    /** Records an upsert of a truck wherever it is a member now, or with {@code isForDetails} where its record is sent too. */
-    void reportMemberships(TruckOwners.Member member, Certificate certificate, boolean isForDetails) {
-        selectMember(member);
+    /** Records an upsert of {@code cohort} wherever it is a member now, or with {@code isForDetails} where its record is sent too. */
+    void reportMemberships(TruckOwners.Cohort cohort, Certificate certificate, boolean isForDetails) {
+        selectCohort(cohort);
         descend(isForDetails ? Mode.RESEND_DETAILS : Mode.COMPARE, null, certificate, null);
     }
 
-    private void selectMember(TruckOwners.Member member) {
-        owner = member.owner();
-        reportedOwner = member.slot();
+    private void selectCohort(TruckOwners.Cohort cohort) {
+        owner = cohort.owner();
+        reportedOwner = cohort.trucks();
         isTruckChanged = false;
     }
 
@@ -116,7 +114,7 @@ final class AnswerTracker {
         } else {
             compareAllRivals(queries.getTree(), 0, events);
         }
-        if (!pendingQueries.isEmpty()) {
+        if (evaluator.pickups.size > 0) {
             comparePending(queries.getTree());
         }
     }
@@ -228,37 +226,40 @@ final class AnswerTracker {
 
     /** Plain queries wait until their block is full or the descent ends. */
     private void compareAtPickup(TileTree tree, int tile, Verdict verdictBefore, Verdict verdictAfter) {
-        for (int index = tree.firstQueries[tile]; index < tree.endQueries[tile]; index++) {
-            if (tree.nextSpecialQueries[index] == index) {
-                compareSpecial(tree, index, verdictBefore, verdictAfter);
-                continue;
-            }
-            int lane = evaluator.pickups.addQuery(tree.queries[index]);
-            if (lane < 0) {
-                comparePending(tree);
-                lane = evaluator.pickups.addQuery(tree.queries[index]);
-            }
-            pendingQueries.add(index * WIDTH + lane);
-            pendingVerdictsBefore |= TileBlock.encodeVerdict(verdictBefore, lane);
-            pendingVerdictsAfter |= TileBlock.encodeVerdict(verdictAfter, lane);
+        int first = tree.firstQueries[tile];
+        int endPlain = Math.min(tree.nextSpecialQueries[first], tree.endQueries[tile]);
+        for (int index = endPlain; index < tree.endQueries[tile]; index++) {
+            compareSpecial(tree, index, verdictBefore, verdictAfter);
         }
+        if (first == endPlain) {
+            return;
+        }
+        if (evaluator.pickups.size == WIDTH) {
+            comparePending(tree);
+        }
+        // The first query has the lowest cutoff, so its evaluation serves all.
+        int lane = evaluator.pickups.appendQuery(tree.queries[first]);
+        firstPendingQueries[lane] = first;
+        endPendingQueries[lane] = endPlain;
+        pendingVerdictsBefore |= TileBlock.encodeVerdict(verdictBefore, lane);
+        pendingVerdictsAfter |= TileBlock.encodeVerdict(verdictAfter, lane);
     }
 
     private void comparePending(TileTree tree) {
         evaluator.evaluatePickups(owner, true, before, pendingVerdictsBefore, valuesBefore);
         evaluator.evaluatePickups(owner, false, after, pendingVerdictsAfter, valuesAfter);
-        for (int position = 0; position < pendingQueries.size(); position++) {
-            int index = pendingQueries.getInt(position) / WIDTH;
-            int lane = pendingQueries.getInt(position) % WIDTH;
-            Query query = tree.queries[index];
-            double valueBefore = valuesBefore[lane] < query.cutoff ? 0 : valuesBefore[lane];
-            double valueAfter = valuesAfter[lane] < query.cutoff ? 0 : valuesAfter[lane];
-            if (Evaluator.isChange(valueBefore, valueAfter, isTruckChanged && query.prefix != null)) {
-                changes.addChange(query, reportedOwner, valueBefore, valueAfter);
+        for (int lane = 0; lane < evaluator.pickups.size; lane++) {
+            if (valuesBefore[lane] != valuesAfter[lane] || isTruckChanged) {
+                changes.addAtPickup(
+                        tree,
+                        firstPendingQueries[lane],
+                        endPendingQueries[lane],
+                        reportedOwner,
+                        valuesBefore[lane],
+                        valuesAfter[lane]);
             }
         }
         evaluator.pickups.clear();
-        pendingQueries.clear();
         pendingVerdictsBefore = 0;
         pendingVerdictsAfter = 0;
     }

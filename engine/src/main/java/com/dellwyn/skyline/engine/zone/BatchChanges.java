@@ -37,6 +37,25 @@ final class BatchChanges {
         }
     }
 
+    /** Adds a change for the plain queries of one pickup. With equal values, only the truck's record has changed. */
+    void addAtPickup(TileTree tree, int firstQuery, int endQuery, int owner, double valueBefore, double valueAfter) {
+        int endTracked = tree.findFirstAbove(firstQuery, endQuery, Math.max(valueBefore, valueAfter), 0);
+        if (endTracked == firstQuery) {
+            return;
+        }
+        int endMember = tree.findFirstAbove(firstQuery, endTracked, valueAfter, QueryParameters.TRACKING_MARGIN);
+        int windowCount = tree.countWindows(firstQuery, endTracked);
+        if (windowCount > 0) {
+            int endFormer = tree.findFirstAbove(firstQuery, endTracked, valueBefore, QueryParameters.TRACKING_MARGIN);
+            oldMembers.addChanges(firstQuery, endFormer, owner, 1);
+            newMembers.addChanges(firstQuery, endMember, owner, valueAfter);
+        }
+        if (valueBefore != valueAfter && windowCount < endTracked - firstQuery) {
+            answers.addChanges(firstQuery, endMember, owner, valueAfter);
+            answers.addChanges(endMember, endTracked, owner, 0);
+        }
+    }
+
     void moveTo(BatchChanges target) {
         answers.moveTo(target.answers);
         oldMembers.moveTo(target.oldMembers);

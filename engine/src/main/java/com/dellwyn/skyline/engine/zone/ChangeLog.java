@@ -48,6 +48,9 @@ final class ChangeLog {
 
     /** Adds one change to each query with an index in [firstQuery, endQuery). */
     void addChanges(int firstQuery, int endQuery, int owner, double value) {
+        if (firstQuery == endQuery) {
+            return;
+        }
         changeCount += endQuery - firstQuery;
         if (owners.isEmpty() || owners.topInt() != owner || values.topDouble() != value) {
             owners.add(owner);

@@ -41,9 +41,11 @@ final class PickupBlock {
             queries[size - 1] = query.cutoff < last.cutoff ? query : last;
             return size - 1;
         }
-        if (size == WIDTH) {
-            return -1;
-        }
+        return size == WIDTH ? -1 : appendQuery(query);
+    }
+
+    /** Returns the new lane of {@code query}. The block must not be full. */
+    int appendQuery(Query query) {
         queries[size] = query;
         return size++;
     }

@@ -7,12 +7,16 @@ import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.index.Selection;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongComparator;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
  * A 16-ary tree of round tiles around the pickups of a zone, down to single pickups. The children of a tile
- * are one block, and block 0 is the top. Tile {@code block * WIDTH + lane} holds a range of {@link #queries}.
+ * are one block, and block 0 is the top. Tile {@code block * WIDTH + lane} holds a range of {@link #queries}. Those of one
+ * pickup begin with the plain ones, in ascending order of cutoff, so a truck is a member for a prefix of these.
  */
 final class TileTree {
     /** Each move may enlarge tiles, so a tree follows at most one for this many queries. */
@@ -40,6 +44,9 @@ final class TileTree {
 
     /** By query index, the first index from there on whose query is not plain, or the number of queries. */
     final int[] nextSpecialQueries;
+
+    /** By query index. */
+    private final double[] cutoffs;
 
     /** By query index, the number of windows from there on. */
     private final int[] laterWindowCounts;
@@ -74,13 +81,16 @@ final class TileTree {
             keys[index] = index;
         }
         fillBlock(0, 0, queryCount);
+        sortEqualPickups(unordered);
         queries = new Query[queryCount];
+        cutoffs = new double[queryCount];
         nextSpecialQueries = new int[queryCount];
         laterWindowCounts = new int[queryCount + 1];
         leafTiles = new int[queryCount];
         for (int index = queryCount - 1, nextSpecial = queryCount; index >= 0; index--) {
             queries[index] = unordered.get((int) keys[index]);
             queries[index].treeIndex = index;
+            cutoffs[index] = queries[index].cutoff;
             nextSpecial = isPlainUnordered[(int) keys[index]] ? nextSpecial : index;
             nextSpecialQueries[index] = nextSpecial;
             laterWindowCounts[index] = laterWindowCounts[index + 1] + (isWindowUnordered[(int) keys[index]] ? 1 : 0);
@@ -101,6 +111,20 @@ final class TileTree {
         return laterWindowCounts[firstQuery] - laterWindowCounts[endQuery];
     }
 
+    /** Among plain queries of one pickup, returns the first index whose cutoff plus {@code margin} exceeds {@code value}, or the end. */
+    int findFirstAbove(int firstQuery, int endQuery, double value, double margin) {
+        int low = firstQuery;
+        for (int high = endQuery; low < high; ) {
+            int middleIndex = (low + high) >>> 1;
+            if (cutoffs[middleIndex] + margin > value) {
+                high = middleIndex;
+            } else {
+                low = middleIndex + 1;
+            }
+        }
+        return low;
+    }
+
     /** Follows a query that was added, moved or removed, and returns false if that needs a new tree. */
     boolean tryUpdateQuery(Query query) {
         boolean isInTree = query.treeIndex < queries.length && queries[query.treeIndex] == query;
@@ -117,6 +141,7 @@ final class TileTree {
                 || ++moveCount > queries.length / QUERIES_PER_MOVE + 1) {
             return false;
         }
+        cutoffs[index] = query.cutoff;
         Direction pickup = new Direction(query.x, query.y, query.z);
         TileBlock.writeTile(balls, leaf, pickup, 0);
         for (int tile = leaf; tile >= WIDTH; ) {
@@ -143,6 +168,35 @@ final class TileTree {
                     limit - count);
         }
         return count;
+    }
+
+    /**
+     * Sets in {@code result} the indices of the queries below {@code block} for which {@code certificate} lists no witness. With
+     * {@code skipsPlain} it may omit plain queries.
+     */
+    void markReachedQueries(int block, Certificate certificate, TileBlock scratch, boolean skipsPlain, BitSet result) {
+        int lanes = (skipsPlain ? specialLanes : usedLanes)[block]
+                & certificate.projectTiles(scratch, balls, block * FLOAT_COUNT);
+        lanes &= lanes == 0 ? 0 : ~certificate.classifyTiles(scratch, certificate.getRivalCount(), lanes);
+        for (; lanes != 0; lanes &= lanes - 1) {
+            int tile = block * WIDTH + Integer.numberOfTrailingZeros(lanes);
+            if (childBlocks[tile] == 0) {
+                result.set(firstQueries[tile], endQueries[tile]);
+            } else {
+                markReachedQueries(childBlocks[tile], certificate, scratch, skipsPlain, result);
+            }
+        }
+    }
+
+    private void sortEqualPickups(List<Query> unordered) {
+        LongComparator order = (left, right) -> isPlainUnordered[(int) left] != isPlainUnordered[(int) right]
+                ? (isPlainUnordered[(int) left] ? -1 : 1)
+                : Double.compare(unordered.get((int) left).cutoff, unordered.get((int) right).cutoff);
+        for (int tile = 0; tile < blockCount * WIDTH; tile++) {
+            if (childBlocks[tile] == 0 && endQueries[tile] > firstQueries[tile] + 1) {
+                LongArrays.quickSort(keys, firstQueries[tile], endQueries[tile], order);
+            }
+        }
     }
 
     /** Uses as few tiles as keep the blocks of single pickups full, but all lanes of a block above those. */

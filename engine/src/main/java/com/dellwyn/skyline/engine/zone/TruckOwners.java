@@ -3,6 +3,8 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntIterator;
@@ -12,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +23,12 @@ import org.jspecify.annotations.Nullable;
  * work but their output. Reads may be concurrent.
  */
 final class TruckOwners {
-    /** A truck of a group. */
-    record Member(int slot, int owner) {}
+    /**
+     * The trucks of {@code owner} that have the same change in a batch.
+     *
+     * @param trucks the slot of one truck, or a group that stands for several until the batch ends
+     */
+    record Cohort(int trucks, int owner) {}
 
     private static final int NONE = Integer.MIN_VALUE;
 
@@ -32,6 +39,9 @@ final class TruckOwners {
         final IntOpenHashSet slots = new IntOpenHashSet();
         final int hash;
         int publishedCount;
+
+        /** Whether the group only names the trucks of a {@link Cohort}. */
+        boolean isCohort;
 
         Group(byte[] truck) {
             this.truck = truck;
@@ -46,13 +56,17 @@ final class TruckOwners {
     /** The trucks whose records changed only in what no probability depends on. */
     final IntArrayList relabelledSlots = new IntArrayList();
 
-    final List<Member> departures = new ArrayList<>();
-    final List<Member> arrivals = new ArrayList<>();
+    /** The trucks that left each group, and those that joined it. */
+    final List<Cohort> departures = new ArrayList<>();
+
+    final List<Cohort> arrivals = new ArrayList<>();
 
     final ZoneTrucks trucks;
     private final List<@Nullable Group> groups = new ArrayList<>();
     private final IntArrayList freeGroupOwners = new IntArrayList();
     private final IntOpenHashSet changedGroupOwners = new IntOpenHashSet();
+    private final Int2ObjectOpenHashMap<IntArrayList> departedSlots = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<IntArrayList> arrivedSlots = new Int2ObjectOpenHashMap<>();
     private final Int2IntOpenHashMap groupOwnersBySlot = new Int2IntOpenHashMap();
 
     /** After a collision the newer owner has the entry, and an equal of the older one merely starts another group. */
@@ -126,10 +140,10 @@ final class TruckOwners {
 
     /** Returns the trucks of a group. With {@code isPublished}, only those that were in it at the published cut too. */
     int[] listSlots(int groupOwner, boolean isPublished) {
-        return getGroup(groupOwner)
-                .slots
+        Group group = getGroup(groupOwner);
+        return group.slots
                 .intStream()
-                .filter(slot -> !isPublished || !hasArrived.get(slot))
+                .filter(slot -> !isPublished || group.isCohort || !hasArrived.get(slot))
                 .toArray();
     }
 
@@ -166,6 +180,8 @@ final class TruckOwners {
                 changedOwners.add(owner);
             }
         });
+        createCohorts(departedSlots, departures);
+        createCohorts(arrivedSlots, arrivals);
     }
 
     /** Makes the current owners the published ones. */
@@ -175,10 +191,13 @@ final class TruckOwners {
             group.publishedCount = group.slots.size();
             if (group.slots.isEmpty()) {
                 ownersByHash.remove(group.hash, owner);
-                groups.set(~owner, null);
-                freeGroupOwners.add(owner);
+                freeGroup(owner);
             }
         });
+        Stream.concat(departures.stream(), arrivals.stream())
+                .mapToInt(Cohort::trucks)
+                .filter(TruckOwners::isGroup)
+                .forEach(this::freeGroup);
         trucks.changedSlots.forEach(slot -> hashes[2 * slot + 1] = hashes[2 * slot]);
         changedGroupOwners.clear();
         changedOwners.clear();
@@ -208,7 +227,7 @@ final class TruckOwners {
             groupOwnersBySlot.remove(slot);
             getGroup(owner).slots.remove(slot);
             changedGroupOwners.add(owner);
-            departures.add(new Member(slot, owner));
+            departedSlots.computeIfAbsent(owner, _ -> new IntArrayList()).add(slot);
         } else {
             ownersByHash.remove(getHash(slot, true), slot);
             hasOnlyNewCriteria.set(slot, after != null && Candidate.hasSameFixes(before, after));
@@ -248,12 +267,31 @@ final class TruckOwners {
         return owner;
     }
 
+    private void freeGroup(int owner) {
+        groups.set(~owner, null);
+        freeGroupOwners.add(owner);
+    }
+
+    private void createCohorts(Int2ObjectOpenHashMap<IntArrayList> slotsByOwner, List<Cohort> cohorts) {
+        Int2ObjectMaps.fastForEach(slotsByOwner, entry -> {
+            int cohortTrucks = entry.getValue().getInt(0);
+            if (entry.getValue().size() > 1) {
+                cohortTrucks = createGroup(getGroup(entry.getIntKey()).truck);
+                getGroup(cohortTrucks).slots.addAll(entry.getValue());
+                getGroup(cohortTrucks).isCohort = true;
+            }
+            cohorts.add(new Cohort(cohortTrucks, entry.getIntKey()));
+        });
+        slotsByOwner.clear();
+        slotsByOwner.trim(ZoneTrucks.MAX_RETAINED_COUNT);
+    }
+
     private void joinGroup(int slot, int owner) {
         getGroup(owner).slots.add(slot);
         groupOwnersBySlot.put(slot, owner);
         changedGroupOwners.add(owner);
         hasArrived.set(slot);
-        arrivals.add(new Member(slot, owner));
+        arrivedSlots.computeIfAbsent(owner, _ -> new IntArrayList()).add(slot);
     }
 
     private Group getGroup(int owner) {
