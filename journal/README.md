@@ -86,6 +86,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Deciding `stale`](gateway-staleness.md)
 - [Shared changes](shared-changes.md)
 - [Cold gateways](cold-gateways.md)
+- [One window for write admission](write-admission.md)
 - [The burst window](burst-window.md)
 - [Overload and cold start](overload-and-cold-start.md)
 - [Overload budgets](overload-budgets.md)

@@ -10,7 +10,7 @@ Every limit also depended on cuts, which only gateways with queries hold, which 
 ## Fix
 
 The engines measure their own backlog, and each node streams it to all gateways (`server.backlog`). A zone names the partitions that supply at least a third as many bytes as its largest source.
-A gateway limits the updates of those partitions (`PartitionThrottle`, `PartitionLimit`). [The manual](../../docs/overload.md#limits-per-partition) has the rules.
+A gateway limits the updates of those partitions (`PartitionThrottle`, `PartitionLimit`). [One window](../write-admission.md) has since replaced them.
 The same limit serves [the start of a load](late-at-start-of-load.md) and [costlier updates](mass-changes.md).
 
 ## Attempts

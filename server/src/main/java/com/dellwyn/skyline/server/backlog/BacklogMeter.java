@@ -10,11 +10,8 @@ import java.util.stream.IntStream;
 
 /** Measures the age of the oldest input that one engine has not applied, and which partitions it gets input from. Thread-safe. */
 public final class BacklogMeter {
-    /** While gateways limit the updates that overload an engine, its backlog falls below this after most ticks. */
-    private static final long LATE_AGE_NS = TimeUnit.MILLISECONDS.toNanos(700);
-
-    /** If an engine is late for this long, updates are not the cause. */
-    private static final long MAX_LATE_DURATION_NS = TimeUnit.SECONDS.toNanos(20);
+    /** A shorter backlog is the normal wait for a tick. */
+    public static final int MIN_AGE_MS = 250;
 
     /** Long, so that a partition stays a main source while its updates are limited. */
     private static final long INPUT_HALF_LIFE_NS = TimeUnit.SECONDS.toNanos(5);
@@ -26,18 +23,20 @@ public final class BacklogMeter {
     private final EnginePhases phases;
     private double[] inputSizes = new double[0];
     private long lastDecayNs;
-    private long lastTimelyNs;
+    private final FixedCost fixedCost = new FixedCost();
 
     private boolean hasQueuedInput;
     private long queuedArrivalNs;
     private boolean hasStartedInput;
     private long startedArrivalNs;
+    private long queuedSize;
+    private long startedSize;
+    private long tickStartNs;
 
     public BacklogMeter(LongSupplier nanoClock, EnginePhases phases) {
         this.phases = phases;
         this.nanoClock = nanoClock;
         lastDecayNs = nanoClock.getAsLong();
-        lastTimelyNs = lastDecayNs;
     }
 
     /** Records the arrival of input from {@code partition}. {@code size} has any unit that is proportional to its updates. */
@@ -54,6 +53,7 @@ public final class BacklogMeter {
             inputSizes = Arrays.copyOf(inputSizes, partition + 1);
         }
         inputSizes[partition] += size;
+        queuedSize += size;
     }
 
     /** Must be called before the engine takes its queued input. */
@@ -63,7 +63,10 @@ public final class BacklogMeter {
             startedArrivalNs = queuedArrivalNs;
         }
         hasQueuedInput = false;
-        phases.startTick(nanoClock.getAsLong());
+        startedSize += queuedSize;
+        queuedSize = 0;
+        tickStartNs = nanoClock.getAsLong();
+        phases.startTick(tickStartNs);
     }
 
     /** Must be called when the engine has applied the input that it took. */
@@ -71,24 +74,19 @@ public final class BacklogMeter {
         hasStartedInput = false;
         long nowNs = nanoClock.getAsLong();
         phases.finishTick(nowNs);
-        if (getAgeNs(nowNs) < LATE_AGE_NS) {
-            lastTimelyNs = nowNs;
-        }
+        fixedCost.addTick(startedSize, nowNs - tickStartNs, nowNs);
+        startedSize = 0;
     }
 
-    /** Returns a backlog of age 0 if the engine has been late for {@link #MAX_LATE_DURATION_NS}. */
+    /** Returns an age of 0 if it is short, or if fewer updates would not shorten it. */
     public synchronized Backlog measureBacklog() {
-        long nowNs = nanoClock.getAsLong();
-        long ageNs = getAgeNs(nowNs);
-        if (ageNs < LATE_AGE_NS) {
-            lastTimelyNs = nowNs;
+        long ageNs = getAgeNs(nanoClock.getAsLong());
+        int ageMs = (int) TimeUnit.NANOSECONDS.toMillis(ageNs);
+        Backlog.Builder backlog = Backlog.newBuilder().setEngineName(phases.getEngineName());
+        if (ageMs >= MIN_AGE_MS && !fixedCost.explainsAge(ageNs)) {
+            backlog.setAgeMs(ageMs).addAllPartitions(listMainSources());
         }
-        return nowNs - lastTimelyNs >= MAX_LATE_DURATION_NS
-                ? Backlog.getDefaultInstance()
-                : Backlog.newBuilder()
-                        .setAgeMs((int) TimeUnit.NANOSECONDS.toMillis(ageNs))
-                        .addAllPartitions(listMainSources())
-                        .build();
+        return backlog.build();
     }
 
     /** Must be called when the engine stops. */

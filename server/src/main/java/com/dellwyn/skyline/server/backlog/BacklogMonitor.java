@@ -13,7 +13,6 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -43,7 +42,7 @@ public final class BacklogMonitor implements AutoCloseable {
     }
 
     /** See {@link ClusterBacklog#mergeReports}. It also opens the missing streams, so it must be called periodically. */
-    public synchronized Optional<ClusterBacklog> getBacklog() {
+    public synchronized ClusterBacklog getBacklog() {
         long nowNs = runtime.getMonotonicNs();
         if (!isClosed && nowNs - nextReconnectNs >= 0) {
             nextReconnectNs = nowNs + RECONNECT_INTERVAL_NS;
@@ -95,11 +94,9 @@ public final class BacklogMonitor implements AutoCloseable {
             if (received == null || hasEnded) {
                 return BacklogReport.getDefaultInstance();
             }
-            return nowNs - received.timeNs() < REPORT_VALIDITY_NS
+            return nowNs - received.timeNs() < REPORT_VALIDITY_NS || !ClusterBacklog.hasBacklog(received.report())
                     ? received.report()
-                    : BacklogReport.newBuilder()
-                            .setZoneCount(received.report().getZoneCount())
-                            .build();
+                    : BacklogReporter.clearBacklogs(received.report());
         }
 
         @Override

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.BacklogReport;
 import com.dellwyn.skyline.server.proto.BacklogRequest;
 import com.dellwyn.skyline.server.proto.BacklogsGrpc;
+import com.dellwyn.skyline.server.proto.CpuState;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.BacklogBudget;
@@ -17,13 +18,16 @@ import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Streams the backlogs of a node's engines to gateways. It sends nothing while the engines keep up. Thread-safe. */
 public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase implements AutoCloseable {
     static final Duration INTERVAL = Duration.ofMillis(100);
 
-    /** A shorter backlog is the normal wait for a tick. */
-    public static final int MIN_AGE_MS = 250;
+    /** During a backlog, this many timers per interval measure for how long the process is suspended. */
+    private static final int STALL_PROBE_COUNT = 5;
+
+    private static final long OVERLOAD_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** The backlogs of a failover must not limit updates. */
     private static final long FAILOVER_DURATION_NS = TimeUnit.SECONDS.toNanos(10);
@@ -39,9 +43,13 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     // Confined to the timer's thread.
     private final List<BoundedSender<BacklogReport>> senders = new ArrayList<>();
     private BacklogReport lastReport = BacklogReport.getDefaultInstance();
+    private final CpuMonitor cpu;
+    private long lastReportNs;
     private long failoverEndNs;
 
-    /** {@code zoneBacklogs} has one element per live zone with clients, and {@code partitionBacklogs} one per led partition. */
+    private volatile long overloadEndNs;
+
+    /** {@code zoneBacklogs} has one element per live zone with clients, and {@code partitionBacklogs} one per partition engine. */
     public BacklogReporter(
             NodeRuntime runtime,
             Supplier<ClusterView> views,
@@ -55,7 +63,22 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
         this.partitionBacklogs = partitionBacklogs;
         budget = new BacklogBudget(runtime.getMaxHeapBytes());
         timer = runtime.createUrgentScheduler("backlog-reporter");
+        cpu = new CpuMonitor(runtime.getCoreCount());
         failoverEndNs = runtime.getMonotonicNs();
+        overloadEndNs = failoverEndNs;
+    }
+
+    /** Returns whether an engine had a backlog in the last second while the node had no free CPU time. */
+    public boolean isOverloaded() {
+        return runtime.getMonotonicNs() - overloadEndNs < 0;
+    }
+
+    /** Returns {@code report} with an age of 0 for each engine. */
+    static BacklogReport clearBacklogs(BacklogReport report) {
+        BacklogReport.Builder cleared = report.toBuilder();
+        Stream.concat(cleared.getZoneBacklogsBuilderList().stream(), cleared.getPartitionBacklogsBuilderList().stream())
+                .forEach(backlog -> backlog.clearAgeMs().clearPartitions());
+        return cleared.build();
     }
 
     @Override
@@ -63,8 +86,9 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
         BoundedSender<BacklogReport> sender = new BoundedSender<>(reports, budget);
         TaskGuard.scheduleTask(timer, 0, () -> {
             if (senders.isEmpty()) {
-                scheduleReport();
+                cpu.reset();
                 lastReport = createReport();
+                scheduleReport();
             }
             senders.add(sender);
             sender.send(lastReport);
@@ -77,39 +101,50 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     }
 
     private void scheduleReport() {
-        TaskGuard.scheduleTask(timer, INTERVAL.toNanos(), () -> {
+        long delayNs = INTERVAL.toNanos() / (ClusterBacklog.hasBacklog(lastReport) ? STALL_PROBE_COUNT : 1);
+        long dueNs = runtime.getMonotonicNs() + delayNs;
+        TaskGuard.scheduleTask(timer, delayNs, () -> {
+            cpu.addStall(runtime.getMonotonicNs() - dueNs);
             senders.removeIf(BoundedSender::isClosed);
             if (!senders.isEmpty()) {
+                TaskGuard.runLogged(this::sendReportIfDue);
                 scheduleReport();
-                sendReportIfDue();
             }
         });
     }
 
     private void sendReportIfDue() {
+        if (runtime.getMonotonicNs() - lastReportNs < INTERVAL.toNanos()) {
+            return;
+        }
         BacklogReport report = createReport();
-        if (!report.equals(lastReport) || report.getZoneBacklogsCount() + report.getPartitionBacklogsCount() > 0) {
+        if (!report.equals(lastReport) || ClusterBacklog.hasBacklog(report)) {
             lastReport = report;
             senders.forEach(sender -> sender.send(report));
         }
     }
 
     private BacklogReport createReport() {
+        lastReportNs = runtime.getMonotonicNs();
         List<Backlog> zones = zoneBacklogs.get();
-        BacklogReport.Builder report = BacklogReport.newBuilder()
-                .setZoneCount(zones.size())
-                .addAllZoneBacklogs(selectLongBacklogs(zones))
-                .addAllPartitionBacklogs(selectLongBacklogs(partitionBacklogs.get()));
-        if (report.getZoneBacklogsCount() + report.getPartitionBacklogsCount() > 0 && isFailingOver()) {
-            report.clearZoneBacklogs().clearPartitionBacklogs();
+        List<Backlog> partitions = partitionBacklogs.get();
+        if (zones.isEmpty() && partitions.isEmpty()) {
+            cpu.reset();
+        } else {
+            cpu.addSample(runtime.readCpuTimes(), lastReportNs);
         }
-        return report.build();
-    }
-
-    private List<Backlog> selectLongBacklogs(List<Backlog> backlogs) {
-        return backlogs.stream()
-                .filter(backlog -> backlog.getAgeMs() >= MIN_AGE_MS)
-                .toList();
+        BacklogReport report = BacklogReport.newBuilder()
+                .setCpuState(cpu.getState())
+                .addAllZoneBacklogs(zones)
+                .addAllPartitionBacklogs(partitions)
+                .build();
+        if (!ClusterBacklog.hasBacklog(report)) {
+            return report;
+        }
+        if (cpu.getState() != CpuState.CPU_FREE) {
+            overloadEndNs = lastReportNs + OVERLOAD_DURATION_NS;
+        }
+        return isFailingOver() ? clearBacklogs(report) : report;
     }
 
     /** It starts pings, so it is called only during a backlog. */

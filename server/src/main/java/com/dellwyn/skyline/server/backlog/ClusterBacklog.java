@@ -2,56 +2,88 @@ package com.dellwyn.skyline.server.backlog;
 
 import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.BacklogReport;
+import com.dellwyn.skyline.server.proto.CpuState;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
- * The reported backlogs of all nodes.
+ * The reported backlogs of all nodes. Of the engines that evaluate one zone or partition, only the fastest counts.
  *
  * @param agesNs by partition, the backlog of its own engine plus the longest one of the zones whose main source it is
- * @param commonAgeNs the longest backlog of a partition, plus the longest one outside the slowest eighth of the zones
+ * @param overloadedPartitions those with a backlog on a node that lacks CPU time because of its load
  */
-public record ClusterBacklog(Map<Integer, Long> agesNs, long commonAgeNs) {
-    /** Returns empty if no zone has a client, because then no answer can be late. */
-    public static Optional<ClusterBacklog> mergeReports(Collection<BacklogReport> reports) {
-        int zoneCount = reports.stream().mapToInt(BacklogReport::getZoneCount).sum();
-        if (zoneCount == 0) {
-            return Optional.empty();
+public record ClusterBacklog(Map<Integer, Long> agesNs, Set<Integer> overloadedPartitions) {
+    public static final ClusterBacklog NONE = new ClusterBacklog(Map.of(), Set.of());
+
+    private record Engine(Backlog backlog, boolean isSaturated) {}
+
+    /** Returns {@link #NONE} if no zone has a client, because then no answer can be late. */
+    public static ClusterBacklog mergeReports(Collection<BacklogReport> reports) {
+        if (reports.stream().allMatch(report -> report.getZoneBacklogsCount() == 0)
+                || reports.stream().noneMatch(ClusterBacklog::hasBacklog)) {
+            return NONE;
         }
-        List<Backlog> zones = listLongestFirst(reports, BacklogReport::getZoneBacklogsList);
-        List<Backlog> partitions = listLongestFirst(reports, BacklogReport::getPartitionBacklogsList);
-        Map<Integer, Long> agesNs = findMaxAgesNs(zones);
-        findMaxAgesNs(partitions).forEach((partition, ageNs) -> agesNs.merge(partition, ageNs, Long::sum));
-        return Optional.of(new ClusterBacklog(agesNs, getAgeNs(partitions, 0) + getAgeNs(zones, zoneCount / 8)));
+        Set<Integer> overloaded = new TreeSet<>();
+        Map<Integer, Long> agesNs = findMaxAgesNs(reports, BacklogReport::getZoneBacklogsList, overloaded);
+        findMaxAgesNs(reports, BacklogReport::getPartitionBacklogsList, overloaded)
+                .forEach((partition, ageNs) -> agesNs.merge(partition, ageNs, Long::sum));
+        return new ClusterBacklog(agesNs, overloaded);
     }
 
-    private static List<Backlog> listLongestFirst(
-            Collection<BacklogReport> reports, Function<BacklogReport, List<Backlog>> backlogs) {
-        return reports.stream()
-                .map(backlogs)
-                .flatMap(List::stream)
-                .sorted(Comparator.comparingInt(Backlog::getAgeMs).reversed())
+    static boolean hasBacklog(BacklogReport report) {
+        Predicate<Backlog> isLong = backlog -> backlog.getAgeMs() > 0;
+        return report.getZoneBacklogsList().stream().anyMatch(isLong)
+                || report.getPartitionBacklogsList().stream().anyMatch(isLong);
+    }
+
+    /** Adds the sources of the engines on saturated nodes to {@code saturatedPartitions}. */
+    private static Map<Integer, Long> findMaxAgesNs(
+            Collection<BacklogReport> reports,
+            Function<BacklogReport, List<Backlog>> backlogs,
+            Set<Integer> saturatedPartitions) {
+        List<BacklogReport> hosts = reports.stream()
+                .filter(report -> !backlogs.apply(report).isEmpty())
                 .toList();
-    }
-
-    private static Map<Integer, Long> findMaxAgesNs(List<Backlog> backlogs) {
+        int majorityState = findMajorityState(hosts);
+        Map<String, Engine> fastestEngines = new HashMap<>();
+        for (BacklogReport host : hosts) {
+            // A node that lacks CPU time while most others do not is slow, unless its own work uses that time.
+            boolean isSaturated = host.getCpuState() == CpuState.CPU_BUSY
+                    || (host.getCpuState() != CpuState.CPU_FREE && host.getCpuStateValue() <= majorityState);
+            for (Backlog backlog : backlogs.apply(host)) {
+                fastestEngines.merge(
+                        backlog.getEngineName(),
+                        new Engine(backlog, isSaturated),
+                        (first, second) ->
+                                first.backlog().getAgeMs() <= second.backlog().getAgeMs() ? first : second);
+            }
+        }
         Map<Integer, Long> agesNs = new TreeMap<>();
-        for (Backlog backlog : backlogs) {
-            long ageNs = TimeUnit.MILLISECONDS.toNanos(backlog.getAgeMs());
-            backlog.getPartitionsList().forEach(partition -> agesNs.merge(partition, ageNs, Math::max));
+        for (Engine engine : fastestEngines.values()) {
+            long ageNs = TimeUnit.MILLISECONDS.toNanos(engine.backlog().getAgeMs());
+            engine.backlog().getPartitionsList().forEach(partition -> agesNs.merge(partition, ageNs, Math::max));
+            if (engine.isSaturated()) {
+                saturatedPartitions.addAll(engine.backlog().getPartitionsList());
+            }
         }
         return agesNs;
     }
 
-    private static long getAgeNs(List<Backlog> backlogs, int index) {
-        return index < backlogs.size()
-                ? TimeUnit.MILLISECONDS.toNanos(backlogs.get(index).getAgeMs())
-                : 0;
+    /** Returns the number of the highest {@link CpuState} that over half of {@code hosts} reach. */
+    private static int findMajorityState(List<BacklogReport> hosts) {
+        return hosts.stream()
+                .mapToInt(BacklogReport::getCpuStateValue)
+                .sorted()
+                .skip(Math.max(0, hosts.size() - 1) / 2)
+                .findFirst()
+                .orElse(CpuState.CPU_FREE_VALUE);
     }
 }

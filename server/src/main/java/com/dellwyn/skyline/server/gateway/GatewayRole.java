@@ -28,7 +28,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.ResourceLeakDetector;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -119,12 +118,7 @@ public final class GatewayRole implements AutoCloseable {
             ApiMetrics metrics = new ApiMetrics(registry, new UpdateTimer(runtime, registry, queries::trackDelivery));
             builder.decorator(metrics::serveTimed);
             RequestAdmission admission = new RequestAdmission(
-                    () -> admin.getClusterLoad().getLag(),
-                    queries::measureCutAges,
-                    this::getBacklog,
-                    eventLoops,
-                    runtime,
-                    registry);
+                    () -> admin.getClusterLoad().getLag(), this::getBacklog, eventLoops, runtime, registry);
             new HttpApi(fleet, metrics, queries, admin, workers, admission, budget, responses, pageReads)
                     .addRoutes(builder);
             builder.service("/v1/watch", WebSocketWatchStream.createService(queries, partialCommands));
@@ -205,9 +199,10 @@ public final class GatewayRole implements AutoCloseable {
         return health.getHealthService();
     }
 
-    /** Returns empty while a partition is unreachable, because its pending updates would fill the burst window. */
-    private Optional<ClusterBacklog> getBacklog() {
-        return backlogs.getBacklog().filter(_ -> queries.checkReachability() != Reachability.INCOMPLETE);
+    /** Returns none while a partition is unreachable, because its pending updates would fill the admission's window. */
+    private ClusterBacklog getBacklog() {
+        ClusterBacklog backlog = backlogs.getBacklog();
+        return queries.checkReachability() == Reachability.INCOMPLETE ? ClusterBacklog.NONE : backlog;
     }
 
     private Status checkReadiness() {

@@ -71,16 +71,13 @@ final class UpdateBatch {
         Caller caller = AccessControl.getCaller(context);
         UpdateTimer.Attempt attempt = metrics.startAttempt(request);
         return admission
-                .runUpdates(context, request, fleet::guessPartition, admitted -> {
+                .runUpdates(context, request, fleet::guessPartition, () -> {
                     attempt.onAdmission();
                     return caller.allows(Scope.WRITE)
-                            ? fleet.applyUpdates(admitted)
-                            : fleet.applyCarrierUpdates(admitted, caller.carrierId());
+                            ? fleet.applyUpdates(request)
+                            : fleet.applyCarrierUpdates(request, caller.carrierId());
                 })
                 .whenComplete((response, _) -> attempt.onResponse(response))
-                .thenApply(response -> response.getResultsList().stream().anyMatch(UpdateBatch::isRefused)
-                        ? replaceRefusals(response, fleet.findInvalidUpdates(request))
-                        : response)
                 .exceptionallyCompose(failure -> splitRefusal(request, failure, fleet))
                 .thenApply(this::insertErrors)
                 .whenComplete((response, failure) -> {
@@ -94,23 +91,10 @@ final class UpdateBatch {
                 });
     }
 
-    private static boolean isRefused(UpdateResult result) {
-        return result.getError().getCode().equals(Status.Code.RESOURCE_EXHAUSTED.name());
-    }
-
-    /** Admission precedes validation, but a client must not retry an update that is invalid. */
-    private static UpdateResponse replaceRefusals(UpdateResponse response, Map<Integer, Status> invalidUpdates) {
-        UpdateResponse.Builder corrected = response.toBuilder();
-        invalidUpdates.forEach((index, status) -> {
-            if (isRefused(response.getResults(index))) {
-                corrected.setResults(
-                        index, createErrorResult(response.getResults(index).getTruckId(), status));
-            }
-        });
-        return corrected.build();
-    }
-
-    /** Returns a result per update if {@code failure} refuses a request that has invalid updates, else {@code failure}. */
+    /**
+     * Returns a result per update if {@code failure} refuses a request that has invalid updates, else {@code failure}.
+     * Admission precedes validation, but a client must not retry an update that is invalid.
+     */
     private CompletableFuture<UpdateResponse> splitRefusal(UpdateRequest request, Throwable failure, Fleet fleet) {
         Status status = Status.fromThrowable(failure);
         if (status.getCode() != Status.Code.RESOURCE_EXHAUSTED) {

@@ -46,6 +46,10 @@ public final class EnginePhases {
         return new EnginePhases(registry, zoneName, Phase.CUT_WAIT, Phase.EVALUATION);
     }
 
+    public String getEngineName() {
+        return engineName;
+    }
+
     /** Counts one input, and returns whether the caller must pass its arrival to {@link #addSample}. */
     public boolean countInput() {
         skippedCount = (skippedCount + 1) % SAMPLE_INTERVAL;

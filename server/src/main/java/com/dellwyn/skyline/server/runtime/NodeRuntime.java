@@ -35,6 +35,10 @@ public interface NodeRuntime {
 
     int getCoreCount();
 
+    default CpuTimes readCpuTimes() {
+        return CpuTimes.UNKNOWN;
+    }
+
     default long getMaxHeapBytes() {
         return Runtime.getRuntime().maxMemory();
     }

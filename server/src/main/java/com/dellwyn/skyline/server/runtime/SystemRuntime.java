@@ -68,6 +68,11 @@ public final class SystemRuntime implements NodeRuntime {
     }
 
     @Override
+    public CpuTimes readCpuTimes() {
+        return CpuTimes.readTimes();
+    }
+
+    @Override
     public HeapGenerations getHeapGenerations() {
         return HeapGenerations.readGenerations();
     }

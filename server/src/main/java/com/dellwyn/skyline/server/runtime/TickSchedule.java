@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param raftCycle how long the Raft thread collects messages after a busy cycle
  * @param ageAllowance the part of a cut's age, or of a peer's silence, that is due to long ticks, and so is no sign of overload
  * @param flushFactor multiplies the time between a gateway's writes to a client
- * @param windowFactor multiplies the minimum of a gateway's burst window, in which an update stays while it waits for ticks
  */
 public record TickSchedule(
         Tick send,
@@ -29,8 +28,7 @@ public record TickSchedule(
         Tick probe,
         Duration raftCycle,
         Duration ageAllowance,
-        int flushFactor,
-        int windowFactor) {
+        int flushFactor) {
     /**
      * Instants that all nodes share: {@code phase} after each multiple of {@code period} on the {@link EpochClock}.
      * See journal/write-path.md.
@@ -61,7 +59,6 @@ public record TickSchedule(
             Tick.ofMillis(250, 0),
             Duration.ofMillis(2),
             Duration.ZERO,
-            1,
             1);
 
     public static final TickSchedule MEDIUM = new TickSchedule(
@@ -73,7 +70,6 @@ public record TickSchedule(
             Tick.ofMillis(250, 0),
             Duration.ofMillis(2),
             Duration.ZERO,
-            1,
             1);
 
     /** One message per pair of nodes, kind and tick. */
@@ -86,8 +82,7 @@ public record TickSchedule(
             Tick.ofMillis(200, 160),
             Duration.ofMillis(8),
             Duration.ofMillis(500),
-            2,
-            4);
+            2);
 
     private static final String OVERRIDE = System.getProperty("skyline.ticks", "");
     private static final long EPOCH_DELAY_NS = 200_000;

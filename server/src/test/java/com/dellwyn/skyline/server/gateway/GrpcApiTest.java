@@ -13,8 +13,6 @@ import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.WatchCommand;
-import com.dellwyn.skyline.server.proto.ClusterLoad;
-import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.UnknownFieldSet;
 import com.linecorp.armeria.client.WebClient;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
@@ -160,34 +158,6 @@ class GrpcApiTest {
                     .headers();
 
             assertThat(response.getInt("grpc-status")).isEqualTo(Status.Code.RESOURCE_EXHAUSTED.value());
-        }
-    }
-
-    @Test
-    void lagLimitsAHeavyWriterOnly() {
-        try (GatewayFixture gateway = new GatewayFixture()) {
-            gateway.admin.clusterLoad = ClusterLoad.newBuilder()
-                    .setLag(ClusterLoad.Lag.LAG_MOST_ZONES)
-                    .build();
-            var heavyWriter =
-                    SkylineGrpc.newFutureStub(gateway.createBlockingStub().getChannel());
-            UpdateRequest request = UpdateRequest.newBuilder()
-                    .addAllUpdates(LARGE_REQUEST.getUpdatesList().subList(0, 1_000))
-                    .build();
-
-            // The lowest limit grows with the number of cores, and a writer that waits for each response is only
-            // delayed.
-            waitUntilAsserted(() -> assertThatThrownBy(
-                            Futures.allAsList(Stream.generate(() -> heavyWriter.applyUpdates(request))
-                                    .limit(10 + 2L * Runtime.getRuntime().availableProcessors())
-                                    .toList())::get)
-                    .hasMessageContaining("RESOURCE_EXHAUSTED: answers have lagged"));
-
-            UpdateRequest small = UpdateRequest.newBuilder()
-                    .addUpdates(LARGE_REQUEST.getUpdates(0))
-                    .build();
-            assertThat(gateway.createBlockingStub().applyUpdates(small).getResultsCount())
-                    .isOne();
         }
     }
 

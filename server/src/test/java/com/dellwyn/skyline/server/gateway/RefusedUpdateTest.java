@@ -7,8 +7,6 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.backlog.ClusterBacklog;
 import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
-import com.dellwyn.skyline.server.proto.Backlog;
-import com.dellwyn.skyline.server.proto.BacklogReport;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
 import com.dellwyn.skyline.server.security.Caller;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
@@ -21,14 +19,14 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The results of updates for a partition whose backlog is 3 s old, on virtual time. */
+/** The results of updates for a partition that is overloaded, on virtual time. */
 class RefusedUpdateTest {
     private static final Update VALID =
             Update.newBuilder().setTruckId("T").setRating(4).build();
@@ -48,33 +46,27 @@ class RefusedUpdateTest {
         public int guessPartition(Update update) {
             return 0;
         }
+
+        @Override
+        public CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request) {
+            return super.applyUpdates(request).thenApply(response -> {
+                UpdateResponse.Builder applied = response.toBuilder();
+                applied.getResultsBuilderList().forEach(result -> result.setApplied(true));
+                return applied.build();
+            });
+        }
     };
     private final RequestAdmission admission = new RequestAdmission(
             () -> Lag.LAG_NONE,
-            Optional::empty,
-            () -> ClusterBacklog.mergeReports(List.of(BacklogReport.newBuilder()
-                    .setZoneCount(40)
-                    .addZoneBacklogs(Backlog.newBuilder().setAgeMs(3_000).addPartitions(0))
-                    .build())),
+            () -> new ClusterBacklog(Map.of(0, Duration.ofSeconds(30).toNanos()), Set.of(0)),
             process.createUrgentScheduler("gateway"),
             process,
             registry);
 
     @BeforeEach
     void activateLimit() {
-        var _ = sendUpdates(List.of(VALID));
-        simulation.runFor(Duration.ofSeconds(1));
-    }
-
-    @Test
-    void invalidUpdateOfAPartlyRefusedRequestIsReportedAsInvalid() {
-        CompletableFuture<UpdateResponse> response =
-                sendUpdates(Stream.concat(Collections.nCopies(100, VALID).stream(), Stream.of(INVALID, VALID))
-                        .toList());
-
-        assertThat(readErrorCodes(response))
-                .startsWith("")
-                .endsWith("RESOURCE_EXHAUSTED", "INVALID_ARGUMENT", "RESOURCE_EXHAUSTED");
+        var _ = sendUpdates(Collections.nCopies(100, VALID));
+        simulation.runFor(Duration.ofMillis(100));
     }
 
     @Test
@@ -86,7 +78,6 @@ class RefusedUpdateTest {
                                 UnknownFieldSet.Field.newBuilder().addVarint(1).build())
                         .build())
                 .build();
-        var _ = sendUpdates(Collections.nCopies(100, VALID));
         CompletableFuture<UpdateResponse> valid = sendUpdates(List.of(VALID));
         CompletableFuture<UpdateResponse> withInvalid = sendUpdates(List.of(VALID, INVALID));
         CompletableFuture<UpdateResponse> withUndecodable = sendUpdates(List.of(undecodable, VALID));

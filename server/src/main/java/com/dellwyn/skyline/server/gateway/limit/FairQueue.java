@@ -50,6 +50,10 @@ final class FairQueue<E> {
         return flows.isEmpty();
     }
 
+    int countClients() {
+        return flows.size();
+    }
+
     void addElement(Object client, E element) {
         Flow flow = flowsByClient.computeIfAbsent(client, Flow::new);
         if (flow.elements.isEmpty()) {

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.gateway.limit;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
  * @param <K> the identity of a client
  */
 final class OneShotBudget<K> {
+    static final Duration TICK = Duration.ofMillis(250);
     static final long MAX_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** What a query costs apart from its members. */
@@ -179,6 +181,7 @@ final class OneShotBudget<K> {
         return new Permit(client, !isHeavy, isHeavy ? debtNs : 0);
     }
 
+    /** Must be called once per {@link #TICK}. */
     void onTick(boolean isLagging, long nowNs) {
         refillBalance(nowNs);
         double newRate = isLagging ? LAGGING_RATE_SHARE * fullRate : fullRate;

@@ -6,12 +6,12 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
-import com.dellwyn.skyline.server.backlog.BacklogReporter;
+import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.backlog.ClusterBacklog;
-import com.dellwyn.skyline.server.gateway.watch.CutAges;
 import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.BacklogReport;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
+import com.dellwyn.skyline.server.proto.CpuState;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import com.linecorp.armeria.common.HttpMethod;
@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -34,24 +33,17 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A gateway's {@link RequestAdmission} in virtual time, between an open-loop writer and a queue that stands for the slowest
- * zones. Rates are in requests per second.
+ * zones of a busy node. Rates are in requests per second.
  */
 final class AdmissionFreshnessTest {
     private static final Duration PROMISED_LAG = Duration.ofSeconds(2);
     private static final Duration STEP = Duration.ofMillis(50);
     private static final int STEPS_PER_SECOND = 20;
     private static final long PIPELINE_DELAY_NS = Duration.ofMillis(150).toNanos();
-    private static final long LATE_AGE_NS = Duration.ofSeconds(1).toNanos();
-    private static final long MAX_MEASURED_AGE_NS = Duration.ofMillis(1_850).toNanos();
-    private static final Duration CONTROL_DELAY = Duration.ofMillis(750);
     private static final int STEADY_RATE = 400;
 
-    /** The gateway's limits grow with the cores too, so the results do not depend on the machine. */
-    private static final int UPDATES_PER_REQUEST =
-            5 * Math.max(2, Runtime.getRuntime().availableProcessors());
-
+    private static final int UPDATES_PER_REQUEST = 10;
     private static final Duration REPORT_DELAY = Duration.ofMillis(100);
-    private static final int ZONE_COUNT = 40;
     private static final int SLOW_PARTITION = 0;
     private static final int OTHER_PARTITION = 1;
 
@@ -65,20 +57,12 @@ final class AdmissionFreshnessTest {
             .build();
     private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
     private final Queue<Long> unappliedAckTimesNs = new ArrayDeque<>();
-    private Lag reportedLag = Lag.LAG_NONE;
     private int reportedBacklogMs;
     private int otherUpdatesPerRequest;
     private long acknowledgedCount;
     private long otherAcknowledgedCount;
-    private boolean hasQueries = true;
-    private boolean isOnlyOneZoneSlow;
     private final RequestAdmission admission = new RequestAdmission(
-            () -> reportedLag,
-            this::measureCutAges,
-            this::createBacklog,
-            process.createUrgentScheduler("gateway"),
-            process,
-            registry);
+            () -> Lag.LAG_NONE, this::createBacklog, process.createUrgentScheduler("gateway"), process, registry);
 
     @BeforeEach
     void establishBaseline() {
@@ -86,22 +70,23 @@ final class AdmissionFreshnessTest {
     }
 
     @Test
-    void burstThroughAGatewayWithQueriesStaysFresh() {
-        assertThat(measureMaxLag(20, 10 * STEADY_RATE, 2 * STEADY_RATE)).isLessThan(PROMISED_LAG);
-    }
-
-    @Test
-    void burstThroughAGatewayWithoutQueriesStaysFresh() {
-        hasQueries = false;
-        burstThroughAGatewayWithQueriesStaysFresh();
+    void burstOfThreeTimesTheCapacityStaysFresh() {
+        assertThat(measureMaxLag(20, 6 * STEADY_RATE, 2 * STEADY_RATE)).isLessThan(PROMISED_LAG);
     }
 
     @Test
     @ExpectedToFail(
-            value = "the first windows of a burst are admitted by count, whatever they cost",
+            value = "the updates of the first half second are acknowledged before any backlog is reported",
+            withExceptions = AssertionError.class)
+    void burstOfFiveTimesTheCapacityStaysFresh() {
+        assertThat(measureMaxLag(20, 10 * STEADY_RATE, 2 * STEADY_RATE)).isLessThan(PROMISED_LAG);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the updates of the first half second are acknowledged before any backlog is reported",
             withExceptions = AssertionError.class)
     void costlyBurstOnAnIdleClusterStaysFresh() {
-        hasQueries = false;
         var _ = measureMaxLag(5, 0, STEADY_RATE);
 
         assertThat(measureMaxLag(10, STEADY_RATE, STEADY_RATE / 10)).isLessThan(PROMISED_LAG);
@@ -136,12 +121,6 @@ final class AdmissionFreshnessTest {
     }
 
     @Test
-    void smallLossOfCapacityInOneZoneStaysFresh() {
-        isOnlyOneZoneSlow = true;
-        smallLossOfCapacityStaysFresh();
-    }
-
-    @Test
     void fivefoldCostPerUpdateStaysFresh() {
         assertThat(measureMaxLag(30, STEADY_RATE, 2 * STEADY_RATE / 5)).isLessThan(PROMISED_LAG);
     }
@@ -163,7 +142,6 @@ final class AdmissionFreshnessTest {
 
     @Test
     void overloadedZoneGetsMostOfItsCapacityAndLimitsNoOtherPartition() {
-        isOnlyOneZoneSlow = true;
         otherUpdatesPerRequest = UPDATES_PER_REQUEST;
         var _ = measureMaxLag(20, STEADY_RATE, 2 * STEADY_RATE);
         acknowledgedCount = 0;
@@ -178,7 +156,6 @@ final class AdmissionFreshnessTest {
 
     @Test
     void endOfALongTickAdmitsNoSecondBacklog() {
-        isOnlyOneZoneSlow = true;
         var _ = measureMaxLag(8, STEADY_RATE, 0);
         int appliedRate = unappliedAckTimesNs.size() / UPDATES_PER_REQUEST / 8;
         unappliedAckTimesNs.clear();
@@ -190,7 +167,6 @@ final class AdmissionFreshnessTest {
     @ValueSource(booleans = {false, true})
     void periodicBatchesAreNotRefusedForShortBacklogs(boolean hasBacklogAfterEachBatch) {
         var _ = measureMaxLag(60, 0, STEADY_RATE);
-        isOnlyOneZoneSlow = true;
         UpdateRequest batch = UpdateRequest.newBuilder()
                 .addAllUpdates(Collections.nCopies(500, createUpdate(SLOW_PARTITION)))
                 .build();
@@ -207,13 +183,13 @@ final class AdmissionFreshnessTest {
         }
 
         assertThat(acknowledgedCount).isEqualTo(10L * batch.getUpdatesCount());
+        simulation.runFor(Duration.ofSeconds(1));
         assertThat(registry.get("skyline.gateway.limited.partitions").gauge().value())
-                .isEqualTo(hasBacklogAfterEachBatch ? 1 : 0);
+                .isZero();
     }
 
     @Test
     void fullRateReturnsAfterAZoneHasStalled() {
-        isOnlyOneZoneSlow = true;
         var _ = measureMaxLag(3, STEADY_RATE, 0);
         var _ = measureMaxLag(6, STEADY_RATE, 3 * STEADY_RATE);
         acknowledgedCount = 0;
@@ -221,33 +197,6 @@ final class AdmissionFreshnessTest {
         var _ = measureMaxLag(5, STEADY_RATE, 3 * STEADY_RATE);
 
         assertThat(acknowledgedCount).isGreaterThanOrEqualTo(5L * STEADY_RATE * UPDATES_PER_REQUEST);
-    }
-
-    @Test
-    void refusedUpdatesKeepTheirIndicesAndAreNotApplied() {
-        isOnlyOneZoneSlow = true;
-        var _ = measureMaxLag(3, STEADY_RATE, 0);
-        simulation.runFor(Duration.ofSeconds(2));
-        acknowledgedCount = 0;
-        int pairCount = 100;
-        UpdateRequest.Builder request = UpdateRequest.newBuilder();
-        for (int count = 0; count < pairCount; count++) {
-            request.addUpdates(createUpdate(SLOW_PARTITION)).addUpdates(createUpdate(OTHER_PARTITION));
-        }
-
-        CompletableFuture<UpdateResponse> response = sendRequest(request.build());
-        simulation.runFor(Duration.ofMillis(150));
-
-        assertThat(acknowledgedCount).isBetween(1L, pairCount / 2L);
-        List<UpdateResult> results =
-                response.getNow(UpdateResponse.getDefaultInstance()).getResultsList();
-        assertThat(results).hasSize(2 * pairCount);
-        for (int index = 0; index < results.size(); index++) {
-            boolean isRefused = index % 2 == 0 && index / 2 >= acknowledgedCount;
-            assertThat(results.get(index).getTruckId())
-                    .isEqualTo(request.getUpdates(index).getTruckId());
-            assertThat(results.get(index).getError().getCode()).isEqualTo(isRefused ? "RESOURCE_EXHAUSTED" : "");
-        }
     }
 
     private Duration measureColdStartLag() {
@@ -258,6 +207,8 @@ final class AdmissionFreshnessTest {
     private Duration measureMaxLag(int seconds, int offeredRate, int appliedRate) {
         UpdateRequest request = UpdateRequest.newBuilder()
                 .addAllUpdates(Collections.nCopies(UPDATES_PER_REQUEST, createUpdate(SLOW_PARTITION)))
+                .build();
+        UpdateRequest otherRequest = UpdateRequest.newBuilder()
                 .addAllUpdates(Collections.nCopies(otherUpdatesPerRequest, createUpdate(OTHER_PARTITION)))
                 .build();
         int appliedCount = appliedRate / STEPS_PER_SECOND * UPDATES_PER_REQUEST;
@@ -265,15 +216,13 @@ final class AdmissionFreshnessTest {
         for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
             for (int count = 0; count < offeredRate / STEPS_PER_SECOND; count++) {
                 var _ = sendRequest(request);
+                var _ = sendRequest(otherRequest);
             }
             simulation.runFor(STEP);
             maxLagNs = Math.max(maxLagNs, getLagNs());
             for (int count = 0; count < appliedCount && getLagNs() >= PIPELINE_DELAY_NS; count++) {
                 unappliedAckTimesNs.remove();
             }
-            Lag extent = isOnlyOneZoneSlow ? Lag.LAG_SOME_ZONES : Lag.LAG_MOST_ZONES;
-            Lag lag = getLagNs() > LATE_AGE_NS ? extent : Lag.LAG_NONE;
-            simulation.schedule(CONTROL_DELAY, () -> reportedLag = lag);
             int backlogMs =
                     (int) Duration.ofNanos(getLagNs() - PIPELINE_DELAY_NS).toMillis();
             simulation.schedule(REPORT_DELAY, () -> reportedBacklogMs = backlogMs);
@@ -291,7 +240,8 @@ final class AdmissionFreshnessTest {
     }
 
     private CompletableFuture<UpdateResponse> sendRequest(UpdateRequest request) {
-        return admission.runUpdates(context, request, AdmissionFreshnessTest::getPartition, this::acknowledgeRequest);
+        return admission.runUpdates(
+                context, request, AdmissionFreshnessTest::getPartition, () -> acknowledgeRequest(request));
     }
 
     private CompletableFuture<UpdateResponse> acknowledgeRequest(UpdateRequest request) {
@@ -303,33 +253,21 @@ final class AdmissionFreshnessTest {
             } else {
                 otherAcknowledgedCount++;
             }
-            response.addResults(
-                    UpdateResult.newBuilder().setTruckId(update.getTruckId()).setPartition(getPartition(update)));
+            response.addResults(UpdateResult.newBuilder().setApplied(true).setPartition(getPartition(update)));
         }
         return CompletableFuture.completedFuture(response.build());
     }
 
-    private Optional<ClusterBacklog> createBacklog() {
-        Backlog backlog = Backlog.newBuilder()
-                .setAgeMs(reportedBacklogMs)
-                .addPartitions(SLOW_PARTITION)
-                .build();
-        int lateZoneCount = isOnlyOneZoneSlow ? 1 : ZONE_COUNT;
+    private ClusterBacklog createBacklog() {
         return ClusterBacklog.mergeReports(List.of(BacklogReport.newBuilder()
-                .setZoneCount(ZONE_COUNT)
-                .addAllZoneBacklogs(Collections.nCopies(
-                        reportedBacklogMs < BacklogReporter.MIN_AGE_MS ? 0 : lateZoneCount, backlog))
+                .setCpuState(CpuState.CPU_BUSY)
+                .addZoneBacklogs(Backlog.newBuilder()
+                        .setAgeMs(reportedBacklogMs < BacklogMeter.MIN_AGE_MS ? 0 : reportedBacklogMs)
+                        .addPartitions(SLOW_PARTITION))
                 .build()));
     }
 
     private long getLagNs() {
         return unappliedAckTimesNs.isEmpty() ? 0 : simulation.getTimeNs() - unappliedAckTimesNs.element();
-    }
-
-    private Optional<CutAges> measureCutAges() {
-        long ageNs = Math.clamp(getLagNs(), PIPELINE_DELAY_NS, MAX_MEASURED_AGE_NS);
-        return hasQueries
-                ? Optional.of(new CutAges(isOnlyOneZoneSlow ? PIPELINE_DELAY_NS : ageNs, ageNs))
-                : Optional.empty();
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.server.backlog.BacklogMonitor;
-import com.dellwyn.skyline.server.backlog.ClusterBacklog;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.proto.QueryCommands;
@@ -158,15 +157,15 @@ final class SlowZoneTest {
 
         assertThat(measureMaxBacklog(Duration.ofSeconds(3)))
                 .isBetween(Duration.ofMillis(800), Duration.ofMillis(1_100));
-        assertThat(backlogs.getBacklog().orElseThrow().agesNs()).containsOnlyKeys(0, 1);
+        assertThat(backlogs.getBacklog().agesNs()).containsOnlyKeys(0, 1);
     }
 
     @Test
-    void backlogThatLastsFor20SecondsLimitsNoUpdates() {
+    void backlogOnANodeWithFreeCpuTimeLimitsNoUpdates() {
         getNode(1).cutDuration = Duration.ofSeconds(1);
-        assertThat(measureMaxBacklog(Duration.ofSeconds(22))).isGreaterThan(Duration.ofSeconds(1));
 
-        assertThat(measureMaxBacklog(Duration.ofSeconds(3))).isZero();
+        assertThat(measureMaxBacklog(Duration.ofMillis(3_500))).isGreaterThan(Duration.ofSeconds(1));
+        assertThat(backlogs.getBacklog().overloadedPartitions()).isEmpty();
     }
 
     @Test
@@ -208,8 +207,7 @@ final class SlowZoneTest {
         for (long step = duration.dividedBy(STEP); step > 0; step--) {
             simulation.runFor(STEP);
             maxAgeNs = Math.max(
-                    maxAgeNs,
-                    backlogs.getBacklog().map(ClusterBacklog::commonAgeNs).orElse(0L));
+                    maxAgeNs, backlogs.getBacklog().agesNs().values().stream().reduce(0L, Math::max));
         }
         return Duration.ofNanos(maxAgeNs);
     }

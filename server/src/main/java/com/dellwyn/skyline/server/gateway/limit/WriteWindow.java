@@ -1,0 +1,142 @@
+package com.dellwyn.skyline.server.gateway.limit;
+
+import com.dellwyn.skyline.server.backlog.BacklogMeter;
+import com.dellwyn.skyline.server.backlog.ClusterBacklog;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Counts a gateway's updates that answers do not yet include, and estimates the rate at which the engines apply them. An
+ * update counts from its admission until it is older than the backlog. Both figures cover only the limited partitions. Not
+ * thread-safe. See journal/write-admission.md.
+ */
+final class WriteWindow {
+    /** A backlog begins at the arrival at its engine, and may have grown since its report. */
+    private static final long UNMEASURED_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long UNREPORTED_AGE_NS = TimeUnit.MILLISECONDS.toNanos(BacklogMeter.MIN_AGE_MS);
+
+    /** Bounds the history while an engine hangs. */
+    private static final long MAX_AGE_NS = TimeUnit.SECONDS.toNanos(20);
+
+    /** Outlasts the time between the end of one long tick and the report of the next. */
+    private static final long LIMIT_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(1_700);
+
+    /** While requests wait and no engine has a backlog, the rate cannot be measured, and doubles in this time. */
+    private static final long DOUBLING_TIME_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** In updates per second. */
+    private static final double MIN_RATE = 50;
+
+    /** The updates that were acknowledged between two polls, and the window's content after them. Arrays are by partition. */
+    @SuppressWarnings("ArrayRecordComponent") // Intervals are never compared.
+    private record Interval(long endNs, int[] counts, int[] unappliedCounts, int inFlightCount) {}
+
+    private final Queue<Interval> unappliedIntervals = new ArrayDeque<>();
+    private final BitSet limitedPartitions = new BitSet();
+    private int[] newCounts = new int[0];
+    private int[] unappliedCounts = new int[0];
+    private int inFlightCount;
+    private long limitEndNs;
+    private long lastBacklogNs;
+    private long lastPollNs;
+    private double rate = MIN_RATE;
+
+    /** By Little's law, the content behind the last applied interval and the delay of its tick give the rate. */
+    private Interval lastApplied = new Interval(0, newCounts, newCounts, 0);
+
+    private long lastDelayNs = MAX_AGE_NS;
+
+    /** The result must not be modified. */
+    BitSet getLimitedPartitions() {
+        return limitedPartitions;
+    }
+
+    /** Returns updates per second. */
+    double getRate() {
+        return rate;
+    }
+
+    /** Returns the time from the acknowledgement of an update that is admitted now until answers include it. */
+    long estimateDelayNs() {
+        return (long) (1e9 * (sumLimited(unappliedCounts) + inFlightCount) / rate);
+    }
+
+    /** {@code updateCount} is positive at an admission, and negative at its response. */
+    void addInFlight(int updateCount) {
+        inFlightCount += updateCount;
+    }
+
+    /** Counts an acknowledged update that has changed its truck. */
+    void addChange(int partition) {
+        if (partition >= newCounts.length) {
+            newCounts = Arrays.copyOf(newCounts, partition + 1);
+            unappliedCounts = Arrays.copyOf(unappliedCounts, partition + 1);
+        }
+        newCounts[partition]++;
+        unappliedCounts[partition]++;
+    }
+
+    /** Ends the interval of the changes since the last call, which were acknowledged until {@code lastChangeNs}. */
+    void onPoll(ClusterBacklog backlog, long lastChangeNs, boolean hasQueue, long nowNs) {
+        if (!backlog.overloadedPartitions().isEmpty()) {
+            backlog.overloadedPartitions().forEach(limitedPartitions::set);
+            limitEndNs = nowNs + LIMIT_DURATION_NS;
+        } else if (nowNs - limitEndNs >= 0) {
+            limitedPartitions.clear();
+        }
+        if (Arrays.stream(newCounts).anyMatch(count -> count > 0)) {
+            unappliedIntervals.add(new Interval(lastChangeNs, newCounts, unappliedCounts.clone(), inFlightCount));
+            newCounts = new int[newCounts.length];
+        }
+        long ageNs = backlog.agesNs().entrySet().stream()
+                .filter(entry -> limitedPartitions.isEmpty() || limitedPartitions.get(entry.getKey()))
+                .mapToLong(entry -> entry.getValue())
+                .max()
+                .orElse(0);
+        boolean hasBacklog = removeApplied(ageNs, nowNs) > UNREPORTED_AGE_NS + 2 * UNMEASURED_DELAY_NS || ageNs > 0;
+        lastBacklogNs = hasBacklog ? nowNs : lastBacklogNs;
+        if (hasBacklog || !hasQueue) {
+            long updateCount = sumLimited(lastApplied.unappliedCounts()) + lastApplied.inFlightCount();
+            rate = Math.max(MIN_RATE, updateCount * 1e9 / lastDelayNs);
+        } else if (nowNs - lastBacklogNs > UNREPORTED_AGE_NS + UNMEASURED_DELAY_NS) {
+            rate *= Math.pow(2, (double) (nowNs - lastPollNs) / DOUBLING_TIME_NS);
+        }
+        lastPollNs = nowNs;
+    }
+
+    /** Returns the delay of the oldest update that it removes, or 0. */
+    private long removeApplied(long ageNs, long nowNs) {
+        long appliedUntilNs = nowNs - Math.clamp(ageNs, UNREPORTED_AGE_NS, MAX_AGE_NS) - UNMEASURED_DELAY_NS;
+        long delayNs = 0;
+        long removedCount = 0;
+        while (!unappliedIntervals.isEmpty() && unappliedIntervals.element().endNs() - appliedUntilNs <= 0) {
+            lastApplied = unappliedIntervals.remove();
+            delayNs = Math.max(delayNs, nowNs - lastApplied.endNs());
+            int[] counts = lastApplied.counts();
+            for (int partition = 0; partition < counts.length; partition++) {
+                unappliedCounts[partition] -= counts[partition];
+                removedCount += counts[partition];
+            }
+        }
+        if (removedCount > 0) {
+            // The last few updates of a tick can leave in a later poll, with half the delay of its first ones.
+            double weight = Math.min(
+                    1,
+                    4.0
+                            * removedCount
+                            / Arrays.stream(lastApplied.unappliedCounts()).sum());
+            lastDelayNs = Math.max(delayNs, (long) (lastDelayNs + weight * (delayNs - lastDelayNs)));
+        }
+        return delayNs;
+    }
+
+    private long sumLimited(int[] counts) {
+        return limitedPartitions.stream()
+                .mapToLong(partition -> partition < counts.length ? counts[partition] : 0)
+                .sum();
+    }
+}
