@@ -69,6 +69,9 @@
  * @property {number} [min_rating]
  * @property {number} [min_hours_left]
  * @property {string} [equipment]
+ * @property {string[]} [require_tags]
+ * @property {string[]} [only_carriers] An empty list matches no truck.
+ * @property {string[]} [exclude_carriers]
  */
 
 /**

@@ -136,6 +136,25 @@ test("a window stays in its order through updates, moves and a reconnect", async
   await query.waitForAnswer(({ members }) => members.size === 4);
 });
 
+test("filters apply before dominance, and a move replaces or removes each", async () => {
+  await client.applyUpdates([
+    createTruck("js-filter", "a", { price_per_mile: 1, carrier_id: "A" }),
+    createTruck("js-filter", "b", { price_per_mile: 2, carrier_id: "B" }),
+    createTruck("js-filter", "c", { price_per_mile: 3, carrier_id: "C", tags: ["hazmat"] }),
+  ]);
+  const request = { ...createQuery("js-filter"), max_distance_miles: 100, exclude_carriers: ["A"] };
+  const query = client.subscribe(request);
+  await waitForTrucks(query, "b");
+  assert.deepEqual((await client.explainTruck("js-filter/a", request)).exclusions, ["exclude_carriers"]);
+
+  query.move({ require_tags: ["Hazmat"] });
+  await waitForTrucks(query, "c");
+  query.move({ only_carriers: [] });
+  await waitForTrucks(query);
+  query.move({ require_tags: undefined, only_carriers: undefined, exclude_carriers: undefined });
+  await waitForTrucks(query, "a");
+});
+
 test("a standing query follows bookings and moves, and agrees with explain", async () => {
   const farFix = { lat: 43, lon: -87.63, weight: 4 };
   await client.applyUpdates([

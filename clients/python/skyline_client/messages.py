@@ -84,6 +84,9 @@ class Query(TypedDict, total=False):
     min_rating: float | None
     min_hours_left: float | None
     equipment: str | None
+    require_tags: list[str] | None
+    only_carriers: list[str] | None
+    exclude_carriers: list[str] | None
     order_by: Literal["price_per_mile", "distance", "rating", "hours_left", "probability", "score"] | None
     score_weights: ScoreWeights | None
     limit: int | None

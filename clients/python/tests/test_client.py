@@ -91,6 +91,29 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await query.wait_for_answer()
         self.assertEqual(query.answered_query, create_query("py-fields"))
 
+    async def test_filters_apply_before_dominance_and_a_move_replaces_or_removes_each(self) -> None:
+        await self.client.apply_updates(
+            [
+                create_truck("py-filter", "a", price_per_mile=1, carrier_id="A"),
+                create_truck("py-filter", "b", price_per_mile=2, carrier_id="B"),
+                create_truck("py-filter", "c", price_per_mile=3, carrier_id="C", tags=["hazmat"]),
+            ]
+        )
+        request = create_query("py-filter", max_distance_miles=100, exclude_carriers=["A"])
+        query = self.client.subscribe(request)
+
+        async def wait_for_names(*names: str) -> None:
+            await query.wait_for_answer(lambda _: list(query.members) == [f"py-filter/{name}" for name in names])
+
+        await wait_for_names("b")
+        self.assertEqual((await self.client.explain_truck("py-filter/a", request))["exclusions"], ["exclude_carriers"])
+        query.move({"require_tags": ["Hazmat"]})
+        await wait_for_names("c")
+        query.move({"only_carriers": []})
+        await wait_for_names()
+        query.move({"require_tags": None, "only_carriers": None, "exclude_carriers": None})
+        await wait_for_names("a")
+
     async def test_window_stays_in_its_order_through_updates_and_moves(self) -> None:
         levels = {"a": 1, "b": 2, "c": 3, "\uff21": 4, "\U0001f69a": 4}
         await self.client.apply_updates(

@@ -106,7 +106,10 @@ final class DemoCommand implements Callable<Integer> {
                     .setIncludeDetails(true)
                     .addAllMinCut(loadFleet(client, fleet))
                     .build();
-            out.printf("Console: %s%n%n", urls.getFirst());
+            out.printf("Console: %s%n", urls.getFirst());
+            out.printf(
+                    "Its filters can use the tags %s, and the carriers %s.%n%n",
+                    String.join(", ", DemoTrucks.TAGS), String.join(", ", DemoTrucks.CARRIERS));
             out.printf(
                     "The nearest trucks that no other beats, for a pickup at %.4f, %.4f (threshold %s):%n",
                     pickup.getLat(), pickup.getLon(), THRESHOLD);

@@ -21,8 +21,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "explain", description = "Why not this truck? Print its probability and the trucks that beat it.")
 final class ExplainCommand extends ClientCommand {
-    /** With one of these the gateway reports a probability of 0, so the threshold is not a cause. */
-    private static final List<String> INELIGIBLE_EXCLUSIONS = List.of("equipment", "unavailable", "expired", "held");
+    private static final List<String> FILTERS =
+            List.of("equipment", "require_tags", "only_carriers", "exclude_carriers");
+
+    /** With one of these or a filter the gateway reports a probability of 0, so the threshold is not a cause. */
+    private static final List<String> INELIGIBLE_EXCLUSIONS = List.of("unavailable", "expired", "held");
 
     @Parameters(paramLabel = "TRUCK_ID", description = "The truck to explain.")
     String truckId = "";
@@ -55,7 +58,8 @@ final class ExplainCommand extends ClientCommand {
         AnswerTable.formatMembers(List.of(truck), "PROBABILITY").forEach(out::println);
         out.println();
         List<String> causes = new ArrayList<>(response.getExclusionsList());
-        if (!Collections.disjoint(causes, INELIGIBLE_EXCLUSIONS)) {
+        boolean isFiltered = !Collections.disjoint(causes, FILTERS);
+        if (isFiltered || !Collections.disjoint(causes, INELIGIBLE_EXCLUSIONS)) {
             causes.remove("threshold");
         }
         if (!causes.isEmpty()) {
@@ -64,13 +68,16 @@ final class ExplainCommand extends ClientCommand {
             out.println("It is in the answer.");
         }
         String stale = AnswerTable.formatStale(response.getStale());
-        if (causes.contains("equipment")) {
-            out.println(
-                    "It is not compared with the trucks of this query, because it has other equipment" + stale + ".");
+        if (isFiltered) {
+            String reason = causes.contains("equipment") ? "it has other equipment" : "a filter excludes it";
+            out.println("It is not compared with the trucks of this query, because " + reason + stale + ".");
             return;
         }
         if (response.getRivalsCount() == 0) {
-            String subject = request.getEquipment().isEmpty() ? "No truck" : "No truck with this equipment";
+            boolean hasList = request.hasRequireTags() || request.hasOnlyCarriers() || request.hasExcludeCarriers();
+            String subject = hasList
+                    ? "No truck that matches the filters"
+                    : request.getEquipment().isEmpty() ? "No truck" : "No truck with this equipment";
             out.println(subject + " beats it" + stale + ".");
             return;
         }

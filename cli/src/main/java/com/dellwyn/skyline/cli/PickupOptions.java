@@ -5,6 +5,7 @@ import com.dellwyn.skyline.client.SkylineClient;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that queries and explanations share. */
@@ -15,9 +16,8 @@ final class PickupOptions {
     @Option(names = "--lon", required = true, paramLabel = "DEGREES", description = "The pickup's longitude.")
     double lon;
 
-    @Option(names = "--equipment", paramLabel = "NAME", description = "Compare only trucks with this equipment.")
-    @Nullable
-    String equipment;
+    @Mixin
+    FilterOptions filters = new FilterOptions();
 
     @Option(names = "--max-distance-miles", paramLabel = "MILES", description = "Count only fixes within this radius.")
     @Nullable
@@ -46,7 +46,7 @@ final class PickupOptions {
         SkylineRequest.Builder request = SkylineRequest.newBuilder()
                 .setPickup(SkylineClient.createPickup(lat, lon))
                 .addAllMinCut(minCut);
-        Optional.ofNullable(equipment).ifPresent(request::setEquipment);
+        filters.setFilters(request);
         Optional.ofNullable(maxDistanceMiles).ifPresent(request::setMaxDistanceMiles);
         Optional.ofNullable(maxPricePerMile).ifPresent(request::setMaxPricePerMile);
         Optional.ofNullable(minRating).ifPresent(request::setMinRating);

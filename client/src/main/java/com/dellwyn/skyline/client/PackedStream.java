@@ -28,7 +28,7 @@ public final class PackedStream implements AutoCloseable {
     private static final Duration RESUME_RETRY_DELAY = Duration.ofSeconds(1);
 
     /** The gateway ends the whole call at a larger command. */
-    private static final int MAX_COMMAND_BYTES = 64 << 10;
+    private static final int MAX_COMMAND_BYTES = 192 << 10;
 
     // Listeners run under deliveryLock, which is taken before commandLock. Commands take only commandLock, so a caller
     // may send one while it holds a lock that its listener needs.
@@ -130,7 +130,7 @@ public final class PackedStream implements AutoCloseable {
         }
         subscription.unsubscribe();
         Error error = Failures.toError(Status.INVALID_ARGUMENT.withDescription(
-                "the query has %d bytes, but must have at most %d; check equipment and min_cut"
+                "the query has %d bytes, but must have at most %d; check its filters and min_cut"
                         .formatted(command.getSerializedSize(), MAX_COMMAND_BYTES)));
         // The caller holds commandLock, so it cannot take deliveryLock.
         Threads.startThread(() -> {

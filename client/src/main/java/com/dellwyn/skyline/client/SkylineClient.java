@@ -123,13 +123,12 @@ public final class SkylineClient implements AutoCloseable {
     }
 
     public SkylineResponse querySkyline(SkylineRequest request) {
-        Utf8Fields.requireEncodable("equipment", request.getEquipment());
+        Utf8Fields.requireEncodable(request);
         return callWithRetries(stub -> stub.querySkyline(request));
     }
 
     public ExplainResponse explainTruck(ExplainRequest request) {
-        Utf8Fields.requireEncodable("truck_id", request.getTruckId());
-        Utf8Fields.requireEncodable("equipment", request.getEquipment());
+        Utf8Fields.requireEncodable(request);
         return callWithRetries(stub -> stub.explainTruck(request));
     }
 

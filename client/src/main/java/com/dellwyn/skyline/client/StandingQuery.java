@@ -93,7 +93,7 @@ public final class StandingQuery {
         return subscription.move(pickup, threshold);
     }
 
-    /** Replaces the pickup, the threshold, the limits, the equipment and the window, as {@link Subscription#move(SkylineRequest)}. */
+    /** Replaces the pickup, the threshold, the limits, the filters and the window, as {@link Subscription#move(SkylineRequest)}. */
     public int move(SkylineRequest newQuery) {
         return subscription.move(newQuery);
     }

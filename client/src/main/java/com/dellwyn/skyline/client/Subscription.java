@@ -51,7 +51,7 @@ public final class Subscription {
     volatile boolean canResume;
 
     Subscription(PackedStream stream, SkylineRequest query, PackedListener listener, Runnable closeHandler) {
-        Utf8Fields.requireEncodable("equipment", query.getEquipment());
+        Utf8Fields.requireEncodable(query);
         this.stream = stream;
         this.query = query;
         ordersByRevision.put(revision, query);
@@ -76,12 +76,12 @@ public final class Subscription {
     }
 
     /**
-     * Replaces the pickup, the threshold, the limits, the equipment and the window with those of {@code newQuery}, and returns the
+     * Replaces the pickup, the threshold, the limits, the filters and the window with those of {@code newQuery}, and returns the
      * revision of the answers for them. Its {@code min_cut} and {@code include_details} are ignored. If the gateway
-     * refuses a limit, the equipment or the window, the query ends.
+     * refuses a limit, a filter or the window, the query ends.
      */
     public int move(SkylineRequest newQuery) {
-        Utf8Fields.requireEncodable("equipment", newQuery.getEquipment());
+        Utf8Fields.requireEncodable(newQuery);
         return sendMove(
                 newQuery,
                 MessageFields.copyCommonFields(newQuery, Move.newBuilder())

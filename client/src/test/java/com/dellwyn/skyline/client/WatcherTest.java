@@ -273,7 +273,7 @@ final class WatcherTest {
     @ValueSource(booleans = {false, true})
     void oversizedCommandIsNotSentAndEndsOnlyItsQuery(boolean isMove) throws Exception {
         SkylineRequest oversized =
-                QUERY.toBuilder().setEquipment("x".repeat(70_000)).build();
+                QUERY.toBuilder().setEquipment("x".repeat(200_000)).build();
         Watcher watcher = client.openWatcher();
         watcher.subscribe(QUERY);
         WatchCall call = firstGateway.takeWatchCall();
@@ -287,7 +287,7 @@ final class WatcherTest {
 
         assertThat(call.takeCommand().getUnsubscribe().getQueryId()).isNotIn("", validId);
         assertThatThrownBy(() -> query.awaitAnswer(_ -> true, TIMEOUT))
-                .hasMessageStartingWith("INVALID_ARGUMENT: the query has 700");
+                .hasMessageStartingWith("INVALID_ARGUMENT: the query has 2000");
     }
 
     @Test

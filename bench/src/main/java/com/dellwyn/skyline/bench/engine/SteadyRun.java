@@ -118,11 +118,16 @@ final class SteadyRun {
         cluster = new EngineCluster(fleet, settings.zoneCount(), settings.reserveDepth(), loadTimer);
         holdsMs = new long[cluster.getZones().size()];
         queryGenerator = new QueryGenerator(workload);
-        // The cluster has no zones by equipment, so every query is over all trucks.
+        // The cluster has no zones by selector, so every query is over all trucks.
         List<Subscribe> requests = queryGenerator.getQueries().stream()
                 .filter(query ->
                         cluster.hasZone(SimulatedQuery.toParameters(query).pickup()))
-                .map(query -> query.toBuilder().clearEquipment().build())
+                .map(query -> query.toBuilder()
+                        .clearEquipment()
+                        .clearRequireTags()
+                        .clearOnlyCarriers()
+                        .clearExcludeCarriers()
+                        .build())
                 .toList();
         queries = IntStream.range(0, requests.size())
                 .mapToObj(index -> new StandingQuery(

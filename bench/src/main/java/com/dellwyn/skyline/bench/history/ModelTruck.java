@@ -17,7 +17,9 @@ final class ModelTruck {
     private static final int FIXES = 3;
     private static final int EQUIPMENT = 4;
     private static final int AVAILABLE = 5;
-    private static final int FIELD_COUNT = 6;
+    private static final int CARRIER = 6;
+    private static final int TAGS = 7;
+    private static final int FIELD_COUNT = 8;
     private static final long NEVER_MS = Long.MIN_VALUE;
     private static final double WEIGHT_TOLERANCE = 1e-12;
 
@@ -108,6 +110,8 @@ final class ModelTruck {
                 && isEqual(getSource(RATING).getRating(), other.getRating(), Units.RATING_DECIMALS)
                 && isEqual(getSource(HOURS).getHoursLeft(), other.getHoursLeft(), Units.HOURS_DECIMALS)
                 && getSource(EQUIPMENT).getEquipment().equals(other.getEquipment())
+                && getSource(CARRIER).getCarrierId().equals(other.getCarrierId())
+                && getSource(TAGS).getTags().equals(other.getTags())
                 && (sources[AVAILABLE] == null || getSource(AVAILABLE).getAvailable())
                         == (!other.hasAvailable() || other.getAvailable())
                 && isExpired == other.getExpired()
@@ -152,7 +156,9 @@ final class ModelTruck {
             case FIXES -> update.getFixesCount() > 0;
             case EQUIPMENT -> update.hasEquipment();
             case AVAILABLE -> update.hasAvailable();
-            default -> throw new IllegalArgumentException("field is " + field + "; expected 0 to 5");
+            case CARRIER -> update.hasCarrierId();
+            case TAGS -> update.hasTags();
+            default -> throw new IllegalArgumentException("field is " + field + "; expected 0 to 7");
         };
     }
 

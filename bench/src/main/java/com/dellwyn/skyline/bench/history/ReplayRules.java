@@ -189,7 +189,11 @@ final class ReplayRules {
      */
     private List<ModelTruck> listPossibleStates(ModelTruck truck, SentUpdate sent) {
         Update update = sent.update();
-        if (!update.getRemove() && !update.hasEquipment() && !update.hasAvailable()) {
+        if (!update.getRemove()
+                && !update.hasEquipment()
+                && !update.hasAvailable()
+                && !update.hasCarrierId()
+                && !update.hasTags()) {
             return List.of(truck);
         }
         Write write = sent.write();

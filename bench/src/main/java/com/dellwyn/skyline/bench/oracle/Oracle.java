@@ -54,7 +54,7 @@ public final class Oracle {
         return (int) trucks.values().stream().filter(OracleTruck::exists).count();
     }
 
-    /** Computes the answer for the pickup, threshold, limits, equipment and window of {@code query}. It is valid until a truck changes. */
+    /** Computes the answer for the pickup, threshold, limits, filters and window of {@code query}. It is valid until a truck changes. */
     public ExpectedAnswer computeAnswer(Subscribe query) {
         return prepareAnswer(query).get();
     }
@@ -68,8 +68,8 @@ public final class Oracle {
     private static ExpectedAnswer computeAnswer(Subscribe query, List<OracleTruck> eligible) {
         int[] pickup = new int[3];
         Units.writeCoordinates(query.getPickup().getLat(), query.getPickup().getLon(), pickup, 0);
-        String equipment = Units.normalizeEquipment(query.getEquipment());
-        eligible.removeIf(truck -> !truck.isActive() || !(equipment.isEmpty() || truck.equipment.equals(equipment)));
+        QueryFilter filter = new QueryFilter(query);
+        eligible.removeIf(truck -> !truck.isActive() || !filter.test(truck));
         List<OracleTruck> candidates = WitnessSweep.dropDominatedTrucks(eligible, pickup);
         return new ExpectedAnswer(new Probabilities(candidates, pickup, query), pickup, query);
     }

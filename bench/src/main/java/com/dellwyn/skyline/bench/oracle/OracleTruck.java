@@ -5,6 +5,7 @@ import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /** The state of one truck, in stored units. It changes in place, so that a running benchmark leaves little garbage. */
 final class OracleTruck {
@@ -16,6 +17,8 @@ final class OracleTruck {
     int rating = MISSING;
     int hours = MISSING;
     String equipment = "";
+    String carrierId = "";
+    Set<String> tags = Set.of();
     int fixCount;
     private boolean isAvailable = true;
     private boolean isExpired;
@@ -52,6 +55,8 @@ final class OracleTruck {
         rating = Units.round(truck.getRating(), Units.RATING_DECIMALS);
         hours = Units.round(truck.getHoursLeft(), Units.HOURS_DECIMALS);
         equipment = Units.normalizeEquipment(truck.getEquipment());
+        carrierId = truck.getCarrierId();
+        tags = Units.normalizeTags(truck.getTags());
         setFixes(truck.getFixesList());
         isAvailable = !truck.hasAvailable() || truck.getAvailable();
         isExpired = truck.getExpired();
@@ -67,6 +72,8 @@ final class OracleTruck {
         if (update.hasEquipment()) {
             equipment = Units.normalizeEquipment(update.getEquipment());
         }
+        carrierId = update.hasCarrierId() ? update.getCarrierId() : carrierId;
+        tags = update.hasTags() ? Units.normalizeTags(update.getTags()) : tags;
         if (update.getFixesCount() > 0) {
             setFixes(update.getFixesList());
             isExpired = update.getExpired();
@@ -112,6 +119,8 @@ final class OracleTruck {
                 || isAvailable != other.isAvailable
                 || isExpired != other.isExpired
                 || !equipment.equals(other.equipment)
+                || !carrierId.equals(other.carrierId)
+                || !tags.equals(other.tags)
                 || !Arrays.equals(coordinates, 0, 3 * fixCount, other.coordinates, 0, 3 * other.fixCount)) {
             return false;
         }

@@ -1,8 +1,11 @@
 package com.dellwyn.skyline.bench.oracle;
 
+import com.dellwyn.skyline.api.NameList;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Conversions from API values to stored units and to integer Cartesian coordinates. */
 public final class Units {
@@ -47,6 +50,10 @@ public final class Units {
     static double toMiles(long squaredChord) {
         double sine = Math.min(1, Math.sqrt((double) squaredChord) / (2 * EARTH_RADIUS_CM));
         return 2 * EARTH_RADIUS_CM * StrictMath.asin(sine) / CM_PER_MILE;
+    }
+
+    static Set<String> normalizeTags(NameList tags) {
+        return tags.getNamesList().stream().map(Units::normalizeEquipment).collect(Collectors.toUnmodifiableSet());
     }
 
     static String normalizeEquipment(String name) {

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.engine.zone.AnswerSink;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
@@ -27,6 +28,7 @@ public final class SimulatedQuery implements AnswerSink {
     private final BiConsumer<Query, QueryParameters> mover;
     private final Consumer<Query> closer;
     private final Map<String, Member> members = new HashMap<>();
+    private final boolean isPrivate;
     private Query query;
     private Subscribe request;
     private QueryParameters parameters;
@@ -39,6 +41,11 @@ public final class SimulatedQuery implements AnswerSink {
         this(zone, request, query -> zone.openQueries(List.of(query)));
     }
 
+    /** With {@code isPrivate}, the query applies the filters of {@code request}. Otherwise the zone does. */
+    SimulatedQuery(Zone zone, Subscribe request, boolean isPrivate) {
+        this(request, isPrivate, query -> zone.openQueries(List.of(query)), zone::moveQuery, zone::closeQuery);
+    }
+
     /** Leaves the opening to {@code opener}. */
     SimulatedQuery(Zone zone, Subscribe request, Consumer<Query> opener) {
         this(request, opener, zone::moveQuery, zone::closeQuery);
@@ -49,16 +56,39 @@ public final class SimulatedQuery implements AnswerSink {
             Consumer<Query> opener,
             BiConsumer<Query, QueryParameters> mover,
             Consumer<Query> closer) {
+        this(request, false, opener, mover, closer);
+    }
+
+    private SimulatedQuery(
+            Subscribe request,
+            boolean isPrivate,
+            Consumer<Query> opener,
+            BiConsumer<Query, QueryParameters> mover,
+            Consumer<Query> closer) {
+        this.isPrivate = isPrivate;
         this.mover = mover;
         this.closer = closer;
         this.request = request;
-        parameters = toParameters(request);
+        parameters = toParameters(request, isPrivate);
         query = new Query(parameters, this);
         opener.accept(query);
     }
 
     /** A window gets a slack of 1 to 3, so that a small answer exceeds it. */
     public static QueryParameters toParameters(Subscribe request) {
+        return toParameters(request, false);
+    }
+
+    /** The names in {@code request} must be normalized. */
+    static TruckSelector toSelector(Subscribe request) {
+        return new TruckSelector(
+                request.getEquipment(),
+                request.getRequireTags().getNamesList(),
+                request.hasOnlyCarriers() ? request.getOnlyCarriers().getNamesList() : null,
+                request.getExcludeCarriers().getNamesList());
+    }
+
+    public static QueryParameters toParameters(Subscribe request, boolean isPrivate) {
         Point pickup = Point.fromE7(
                 Quantity.LATITUDE.toStored("lat", request.getPickup().getLat()),
                 Quantity.LONGITUDE.toStored("lon", request.getPickup().getLon()));
@@ -81,7 +111,8 @@ public final class SimulatedQuery implements AnswerSink {
                 worstCriteria,
                 maxSquaredChord,
                 request.getIncludeDetails() || request.hasLimit(),
-                request.hasLimit() ? toWindow(request).withSlack(1 + request.getLimit() % 3) : null);
+                request.hasLimit() ? toWindow(request).withSlack(1 + request.getLimit() % 3) : null,
+                isPrivate ? toSelector(request) : TruckSelector.ALL);
     }
 
     public static Window toWindow(Subscribe request) {
@@ -108,7 +139,7 @@ public final class SimulatedQuery implements AnswerSink {
 
     void move(Subscribe newRequest) {
         request = newRequest;
-        parameters = toParameters(newRequest);
+        parameters = toParameters(newRequest, isPrivate);
         mover.accept(query, parameters);
     }
 

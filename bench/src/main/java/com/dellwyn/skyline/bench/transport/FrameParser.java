@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.bench.transport;
 
 import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.NameList;
 import com.dellwyn.skyline.api.WatchFrame;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -71,7 +72,11 @@ final class FrameParser {
             case DOUBLE -> parser.getDoubleValue();
             case MESSAGE -> {
                 Message.Builder child = parent.newBuilderForField(field);
-                mergeObject(parser, child);
+                if (child instanceof NameList.Builder) {
+                    mergeField(parser, child, "names");
+                } else {
+                    mergeObject(parser, child);
+                }
                 yield child.build();
             }
             case FLOAT, BYTE_STRING, ENUM -> throw new IOException(field.getFullName() + " has an unsupported type");

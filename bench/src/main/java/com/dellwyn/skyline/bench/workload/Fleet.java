@@ -68,6 +68,9 @@ final class Fleet {
         if (workload.hasVariant(Variant.LIMITS)) {
             update.setEquipment(Workload.EQUIPMENT_TYPES.get(truck % Workload.EQUIPMENT_TYPES.size()));
         }
+        if (workload.hasVariant(Variant.SHARED_FILTERS) || workload.hasVariant(Variant.PRIVATE_FILTERS)) {
+            FleetLabels.setLabels(update);
+        }
         return update.build();
     }
 

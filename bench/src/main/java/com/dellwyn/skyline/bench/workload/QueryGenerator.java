@@ -107,6 +107,7 @@ public final class QueryGenerator {
         if (workload.hasVariant(Variant.LIMITS)) {
             drawLimits(query);
         }
+        FleetLabels.setFilter(workload, workload.toGlobalIndex(index), query);
         return query.build();
     }
 

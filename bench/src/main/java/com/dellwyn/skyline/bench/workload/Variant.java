@@ -26,6 +26,10 @@ public enum Variant {
     LONG_BURST,
     /** Trucks have one of three equipment types. Half of the queries name one, and half have limits. */
     LIMITS,
+    /** Trucks have equipment, a carrier and tags, and half of the queries have one of 64 filters. */
+    SHARED_FILTERS,
+    /** Trucks have the same, and one query in 30 has its own list of up to 1,000 excluded carriers, within 50 to 150 miles. */
+    PRIVATE_FILTERS,
     /** 20,000 more trucks at every scale have equal criteria and one equal fix, and one pickup in 300 is next to it. */
     IDENTICAL,
     /** 1% of the clouds have one fix 7,000 to 15,000 km from their others. */

@@ -22,11 +22,13 @@ final class LinkedZone implements Upstream {
     final List<SimulatedLeader.Link> links = new ArrayList<>();
 
     private final Tile tile;
+    private final String selector;
     private final List<List<SimulatedLogs.Entry>> logs;
 
     LinkedZone(Tile tile, SimulatedLogs logs, Parallelism parallelism) {
         this(
                 tile,
+                "",
                 IntStream.range(0, logs.getPartitionCount())
                         .mapToObj(logs::getLog)
                         .toList(),
@@ -35,18 +37,25 @@ final class LinkedZone implements Upstream {
 
     /** Starts with empty logs, which {@link #commitCopy} extends. */
     LinkedZone(Tile tile, int partitionCount) {
+        this(tile, "", partitionCount);
+    }
+
+    LinkedZone(Tile tile, String selector, int partitionCount) {
         this(
                 tile,
+                selector,
                 IntStream.range(0, partitionCount)
                         .<List<SimulatedLogs.Entry>>mapToObj(_ -> new ArrayList<>())
                         .toList(),
                 Parallelism.NONE);
     }
 
-    private LinkedZone(Tile tile, List<List<SimulatedLogs.Entry>> logs, Parallelism parallelism) {
+    private LinkedZone(Tile tile, String selector, List<List<SimulatedLogs.Entry>> logs, Parallelism parallelism) {
         this.tile = tile;
+        this.selector = selector;
         this.logs = logs;
-        zone = new Zone(tile, logs.size(), ZoneAssembler.Settings.DEFAULT, this, parallelism, MemoryBudget.UNLIMITED);
+        zone = new Zone(
+                tile, selector, logs.size(), ZoneAssembler.Settings.DEFAULT, this, parallelism, MemoryBudget.UNLIMITED);
         replaceLeaders(1);
     }
 
@@ -54,7 +63,7 @@ final class LinkedZone implements Upstream {
         links.clear();
         for (int partition = 0; partition < logs.size(); partition++) {
             links.add(new SimulatedLeader(partition, term, logs.get(partition))
-                    .openLink(zone, tile, "", term * logs.size() + partition));
+                    .openLink(zone, tile, selector, term * logs.size() + partition));
         }
     }
 

@@ -1,24 +1,29 @@
 package com.dellwyn.skyline.engine.model;
 
-import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the trucks over which a query's skyline is computed: the API's {@code equipment}, {@code require_tags},
  * {@code only_carriers} and {@code exclude_carriers}. Immutable.
  *
- * <p>Other layers carry its canonical text as an opaque key. That is the equipment, which has no space, and then terms that each
- * begin with a space: {@code +tag}, {@code =} if there is a list of only carriers, {@code =carrier} and {@code -carrier}. The names
- * in terms are URL-encoded and sorted. The empty text selects all trucks.
+ * <p>Other layers carry its canonical text as an opaque key. That is the equipment, which has no space, and then sorted terms such as
+ * {@code " +6:hazmat"}: a space, a sign, the name's length, a colon and the name. The sign is + for a tag, = for an only carrier and
+ * - for an excluded one. A list of only carriers begins with an empty name. The empty text selects all trucks.
  */
 public final class TruckSelector {
     public static final TruckSelector ALL = new TruckSelector("", List.of(), null, List.of());
+
+    private static final int FIXED_BYTES = 400;
+    private static final int BYTES_PER_NAME = 80;
+
+    /** In the text, the name and its UTF-8. */
+    private static final int BYTES_PER_CHARACTER = 5;
 
     private final String equipment;
     private final byte[] equipmentBytes;
@@ -46,7 +51,7 @@ public final class TruckSelector {
         StringBuilder builder = new StringBuilder(equipment);
         appendTerms(builder, " +", this.requiredTags);
         if (this.onlyCarriers != null) {
-            appendTerms(builder.append(" ="), " =", this.onlyCarriers);
+            appendTerms(builder.append(" =0:"), " =", this.onlyCarriers);
         }
         appendTerms(builder, " -", this.excludedCarriers);
         text = builder.toString();
@@ -57,22 +62,30 @@ public final class TruckSelector {
         if (text.isEmpty()) {
             return ALL;
         }
-        String[] terms = text.split(" ", -1);
-        List<String> tags = new ArrayList<>();
-        List<String> only = new ArrayList<>();
-        List<String> excluded = new ArrayList<>();
-        boolean hasOnlyCarriers = false;
-        for (String term : Arrays.asList(terms).subList(1, terms.length)) {
-            if (term.equals("=")) {
-                hasOnlyCarriers = true;
-            } else if (term.length() > 1 && "+=-".indexOf(term.charAt(0)) >= 0) {
-                List<String> names = term.charAt(0) == '+' ? tags : term.charAt(0) == '=' ? only : excluded;
-                names.add(URLDecoder.decode(term.substring(1), StandardCharsets.UTF_8));
-            } else {
-                throw new IllegalArgumentException("selector has the malformed term \"" + term + "\"");
+        int offset = text.contains(" ") ? text.indexOf(' ') : text.length();
+        String equipment = text.substring(0, offset);
+        Map<Character, List<String>> lists =
+                Map.of('+', new ArrayList<>(), '=', new ArrayList<>(), '-', new ArrayList<>());
+        while (offset < text.length()) {
+            int start = text.indexOf(':', offset) + 1;
+            List<String> names = start < offset + 4 ? null : lists.get(text.charAt(offset + 1));
+            if (names == null) {
+                throw new IllegalArgumentException("selector has a malformed term at offset " + offset);
             }
+            offset = start + Integer.parseInt(text, offset + 2, start - 1, 10);
+            names.add(text.substring(start, offset));
         }
-        return new TruckSelector(terms[0], tags, hasOnlyCarriers ? only : null, excluded);
+        List<String> only = lists.getOrDefault('=', List.of());
+        return new TruckSelector(
+                equipment,
+                lists.getOrDefault('+', List.of()),
+                only.isEmpty() ? null : only.subList(1, only.size()),
+                lists.getOrDefault('-', List.of()));
+    }
+
+    /** Returns whether {@code text} names at most an equipment. */
+    public static boolean isEquipmentOnly(String text) {
+        return text.indexOf(' ') < 0;
     }
 
     public String getText() {
@@ -97,6 +110,36 @@ public final class TruckSelector {
 
     public List<String> getExcludedCarriers() {
         return excludedCarriers.getNames();
+    }
+
+    public boolean hasCarrierList() {
+        return onlyCarriers != null || !excludedCarriers.getNames().isEmpty();
+    }
+
+    /** Returns the approximate heap usage. */
+    public long countBytes() {
+        int nameCount = getRequiredTags().size()
+                + getExcludedCarriers().size()
+                + (onlyCarriers == null ? 0 : onlyCarriers.getNames().size());
+        return FIXED_BYTES + (long) BYTES_PER_NAME * nameCount + (long) BYTES_PER_CHARACTER * text.length();
+    }
+
+    /** Returns a short description in the API's terms, for a message. */
+    public String formatFields() {
+        List<String> parts = new ArrayList<>();
+        if (!equipment.isEmpty()) {
+            parts.add("equipment \"" + equipment + "\"");
+        }
+        if (!getRequiredTags().isEmpty()) {
+            parts.add("require_tags " + getRequiredTags());
+        }
+        if (onlyCarriers != null) {
+            parts.add(onlyCarriers.getNames().size() + " only_carriers");
+        }
+        if (!getExcludedCarriers().isEmpty()) {
+            parts.add(getExcludedCarriers().size() + " exclude_carriers");
+        }
+        return String.join(", ", parts);
     }
 
     /** Tests a {@link TruckRecord}. */
@@ -175,7 +218,7 @@ public final class TruckSelector {
 
     private static void appendTerms(StringBuilder builder, String prefix, NameSet names) {
         for (String name : names.getNames()) {
-            builder.append(prefix).append(URLEncoder.encode(name, StandardCharsets.UTF_8));
+            builder.append(prefix).append(name.length()).append(':').append(name);
         }
     }
 }

@@ -49,7 +49,8 @@ public record Explanation(
             byte[] rival = trucks.contains(slot) ? trucks.readTruck(slot, buffer) : null;
             if (rival != null
                     && Criteria.isNoWorse(TruckRecord.getCriteria(rival), TruckRecord.getCriteria(truck))
-                    && !TruckRecord.hasSameId(rival, truck)) {
+                    && !TruckRecord.hasSameId(rival, truck)
+                    && parameters.selector().matchesTruck(rival)) {
                 pairwise.reset(truck, pickup, Long.MAX_VALUE);
                 pairwise.addRival(rival);
                 if (pairwise.getValue() < 1) {

@@ -8,9 +8,11 @@ import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.model.NearbyTrucks;
 import com.dellwyn.skyline.engine.storage.BlockStore;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +37,13 @@ public final class Zone {
 
     private final ZoneAssembler assembler;
     private final Tile tile;
+    private final boolean isNearby;
     private final Parallelism parallelism;
     private final ZoneTrucks trucks = new ZoneTrucks();
     private final MemoryBudget budget;
 
     /** Null until its first use, because hundreds of zones may wait for their turn to load. */
-    private @Nullable ZoneEvaluator evaluator;
+    private @Nullable AnswerEvaluator evaluator;
 
     /** Copies of the assembler's numbers, because another thread may use it while the evaluator reports. */
     private int assemblerSlotLimit;
@@ -66,10 +69,28 @@ public final class Zone {
             Upstream upstream,
             Parallelism parallelism,
             MemoryBudget budget) {
+        this(tile, "", partitionCount, settings, upstream, parallelism, budget);
+    }
+
+    /** {@code selector} is that of the zone's subscriptions. Only with {@link NearbyTrucks#SELECTOR} may queries have their own. */
+    public Zone(
+            Tile tile,
+            String selector,
+            int partitionCount,
+            ZoneAssembler.Settings settings,
+            Upstream upstream,
+            Parallelism parallelism,
+            MemoryBudget budget) {
+        isNearby = selector.equals(NearbyTrucks.SELECTOR);
         this.budget = budget;
         this.tile = tile;
         this.parallelism = parallelism;
-        assembler = new ZoneAssembler(new Area(tile), partitionCount, settings, trucks.current, upstream);
+        assembler = new ZoneAssembler(
+                new Area(tile),
+                partitionCount,
+                isNearby ? settings.withFilterDepth(0) : settings,
+                trucks.current,
+                upstream);
         trucks.current.setAllocationListener(this::reserveStoreArray);
         assembler.setBatchListener(byteCount -> {
             reportLoadingUsage();
@@ -154,7 +175,7 @@ public final class Zone {
      * measure what events save. See journal/comparisons.md.
      */
     public void disableEvents() {
-        obtainEvaluator().disableEvents();
+        findCertifier().ifPresent(ZoneEvaluator::disableEvents);
     }
 
     /** Returns whether the zone has a cut, at which queries can open and move. */
@@ -172,6 +193,7 @@ public final class Zone {
     /** The same for several new queries. Their sinks may be called concurrently, each by one thread. */
     public void openQueries(List<Query> newQueries) {
         requireConsistent();
+        newQueries.forEach(query -> requireServable(query.parameters));
         obtainEvaluator().openQueries(newQueries);
     }
 
@@ -183,8 +205,7 @@ public final class Zone {
 
     /** Sends the difference to the query's sink, under the conditions of {@link #openQuery}. */
     public void moveQuery(Query query, QueryParameters parameters) {
-        requireConsistent();
-        obtainEvaluator().moveQuery(query, parameters);
+        moveQueries(List.of(new QueryMove(query, parameters)));
     }
 
     /** The same for several different queries. Their sinks may be called concurrently, each by one thread. */
@@ -206,7 +227,7 @@ public final class Zone {
     /** Evaluates any candidate against the other trucks, under the conditions of {@link #openQuery}. */
     public Explanation explainTruck(byte[] truck, QueryParameters parameters) {
         requireConsistent();
-        return obtainEvaluator().explainTruck(truck, parameters);
+        return Explanation.compute(trucks.current, truck, parameters);
     }
 
     public int getQueryCount() {
@@ -214,27 +235,32 @@ public final class Zone {
     }
 
     public int getDenseTruckCount() {
-        return evaluator == null ? 0 : evaluator.getDenseTruckCount();
+        return evaluator instanceof ZoneEvaluator certifier ? certifier.getDenseTruckCount() : 0;
     }
 
     /** Returns the work of the evaluator of dense trucks so far. */
     public DenseWork getDenseWork() {
-        return obtainEvaluator().getDenseWork();
+        return findCertifier().orElseThrow().getDenseWork();
     }
 
     /** See {@link ZoneEvaluator#countWindowRefills}. */
     public long countWindowRefills() {
-        return obtainEvaluator().countWindowRefills();
+        return findCertifier().map(ZoneEvaluator::countWindowRefills).orElse(0L);
     }
 
     /** Returns how many dominance-change events have changed a certificate. */
     public long countEvents() {
-        return obtainEvaluator().countEvents();
+        return findCertifier().map(ZoneEvaluator::countEvents).orElse(0L);
     }
 
-    private ZoneEvaluator obtainEvaluator() {
+    /** Returns the evaluator if it is the one with certificates. */
+    private Optional<ZoneEvaluator> findCertifier() {
+        return obtainEvaluator() instanceof ZoneEvaluator certifier ? Optional.of(certifier) : Optional.empty();
+    }
+
+    private AnswerEvaluator obtainEvaluator() {
         if (evaluator == null) {
-            evaluator = new ZoneEvaluator(tile, parallelism, WorkLimits.DEFAULT, trucks, new MemoryBudget() {
+            MemoryBudget evaluatorBudget = new MemoryBudget() {
                 @Override
                 public void checkUsage(Usage usage) {
                     reportUsage(usage);
@@ -244,7 +270,10 @@ public final class Zone {
                 public void reserveArray(long arrayBytes, long otherBytes) {
                     budget.reserveArray(arrayBytes, reservedBytes + otherBytes);
                 }
-            });
+            };
+            evaluator = isNearby
+                    ? new FrontierEvaluator(trucks, parallelism, evaluatorBudget)
+                    : new ZoneEvaluator(tile, parallelism, WorkLimits.DEFAULT, trucks, evaluatorBudget);
         }
         return evaluator;
     }
@@ -256,7 +285,8 @@ public final class Zone {
             byte[] truck = entry.trucks()[index];
             if (truck != null) {
                 entryBytes += ENTRY_BYTES_PER_TRUCK + truck.length;
-                newSlotBytes += entry.slots()[index] < slotLimit ? 0 : NEW_SLOT_BYTES;
+                newSlotBytes +=
+                        entry.slots()[index] < slotLimit ? 0 : isNearby ? CriteriaTree.BYTES_PER_TRUCK : NEW_SLOT_BYTES;
             }
         }
         addReservation(entryBytes + newSlotBytes);
@@ -283,6 +313,12 @@ public final class Zone {
                 usage.truckBytes() + assemblerBytes,
                 usage.queryBytes(),
                 usage.batchBytes() + unpublishedBytes + entryBytes));
+    }
+
+    private void requireServable(QueryParameters parameters) {
+        if (!isNearby && !parameters.selector().selectsAll()) {
+            throw new IllegalArgumentException("only a zone of nearby trucks serves a query with its own selector");
+        }
     }
 
     private void requireConsistent() {

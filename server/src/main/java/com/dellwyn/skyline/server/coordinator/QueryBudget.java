@@ -8,8 +8,8 @@ import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the CPU time that a zone spends on queries with very low thresholds among overlapping clouds, so that they cannot
- * delay its other queries, and applies the limit of its {@link ZoneMemory} to openings. Used on the zone's thread.
+ * Limits the CPU time that a zone spends on queries with very low thresholds among overlapping clouds, or with private
+ * selectors, so that they cannot delay its other queries, and applies the limit of its {@link ZoneMemory} to openings. Used on the zone's thread.
  */
 final class QueryBudget {
     static final double MAX_EXTRA_CORES = 1.5;
@@ -27,8 +27,8 @@ final class QueryBudget {
     }
 
     /**
-     * Returns why a query with {@code parameters} is refused, or null if it fits in place of {@code replaced}. One costly
-     * query always fits.
+     * Returns why a query with {@code parameters} is refused, or null if it fits in place of {@code replaced}. One query
+     * with a low threshold always fits.
      */
     @Nullable
     String findRefusal(QueryParameters parameters, @Nullable ServedQuery replaced) {
@@ -44,6 +44,19 @@ final class QueryBudget {
                 .filter(entry -> !entry.getKey().equals(replaced))
                 .mapToDouble(Map.Entry::getValue)
                 .sum();
+        if (!parameters.selector().selectsAll()) {
+            return usedCores + cores <= MAX_EXTRA_CORES
+                    ? null
+                    : String.format(
+                            Locale.ROOT,
+                            "the filter (%s) takes about %.3f cores at this pickup, but private filters already take %.2f of the"
+                                    + " %s cores that this area allows them; select fewer trucks with a lower max_distance_miles or"
+                                    + " with limits on price, rating and hours, or retry later",
+                            parameters.selector().formatFields(),
+                            cores,
+                            usedCores,
+                            MAX_EXTRA_CORES);
+        }
         return usedCores == 0 || usedCores + cores <= MAX_EXTRA_CORES
                 ? null
                 : String.format(

@@ -131,6 +131,7 @@ final class ZoneLifecycle {
                 key, partitionCount, shared.links(), backlog, memory, services.meters(), threads.tickRequester());
         zone = new Zone(
                 ZoneKeys.getTile(key),
+                key.getSelector(),
                 partitionCount,
                 SETTINGS.withMaxFirstWave(shared.admission().computeMaxFirstWave()),
                 feed,

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import com.dellwyn.skyline.engine.model.NearbyTrucks;
+import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.coordinator.log.CheckpointPacer;
@@ -20,6 +22,9 @@ final class ZoneRegistry {
 
     /** Selectors are free text, so their zones cannot stay warm for ever. */
     private static final long SELECTOR_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(10);
+
+    /** Selectors with lists may each select the whole fleet, and a gateway's quota counts them for only this long. */
+    private static final long LIST_SELECTOR_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
     /** Nor can any number of them: each also costs memory in every partition, which no coordinator counts. */
     private static final int MAX_WARM_SELECTOR_COUNT = 64;
@@ -185,13 +190,18 @@ final class ZoneRegistry {
                 .collect(Collectors.toSet());
     }
 
+    private static boolean isCheapWhileIdle(ZoneKey key) {
+        return TruckSelector.isEquipmentOnly(key.getSelector())
+                || key.getSelector().equals(NearbyTrucks.SELECTOR);
+    }
+
     private boolean isExpired(Entry entry, ClusterView view, boolean isEvictable) {
         ZoneKey key = entry.actor.getKey();
         long idleNs = entry.userCount > 0 ? 0 : services.runtime().getMonotonicNs() - entry.lastUseNs;
         boolean staysWarm = !isEvictable
                 && view.isZoneAssigned(key, services.nodeId())
                 && (key.getSelector().isEmpty()
-                        || (idleNs <= SELECTOR_TIMEOUT_NS
+                        || (idleNs <= (isCheapWhileIdle(key) ? SELECTOR_TIMEOUT_NS : LIST_SELECTOR_TIMEOUT_NS)
                                 && entry.actor.getLoad().getCandidateCount() > 0));
         boolean isAbandoned = entry.userCount == 0
                 && entry.actor.getState() == ZoneState.WAITING

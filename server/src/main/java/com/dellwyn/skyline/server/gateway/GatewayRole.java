@@ -99,7 +99,7 @@ public final class GatewayRole implements AutoCloseable {
                 registry,
                 limits.maxQueriesPerStream(),
                 limits.maxUnsentBytes(),
-                name -> admin.getClusterLoad().getEquipmentNamesList().contains(name));
+                admin::getClusterLoad);
         backlogs = new BacklogMonitor(runtime, channels, views);
         try {
             ServerBuilder builder = Server.builder()

@@ -16,7 +16,7 @@ import java.util.List;
 /** Adds the gRPC services to a server, each kind of call with its own limits. */
 final class GrpcRoutes {
     /** The limit on each message, after decompression, of the watch calls, which the {@link RequestBudget} does not cover. */
-    static final int MAX_SMALL_MESSAGE_BYTES = 64 << 10;
+    static final int MAX_SMALL_MESSAGE_BYTES = 192 << 10;
 
     /** A health or reflection message has one name, which its call retains. */
     private static final int MAX_NAME_MESSAGE_BYTES = 1 << 10;

@@ -30,8 +30,8 @@ import org.reactivestreams.Subscription;
 
 /** Connects a WebSocket to a session. Confined to the connection's event loop. */
 final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientStream {
-    /** Holds the largest cut: 4,096 sequences of 19 digits with quotes and separators take 92 KiB. */
-    private static final int MAX_COMMAND_BYTES = 128 << 10;
+    /** Holds the largest cut, of 92 KiB, and the longest lists of carriers with every byte escaped, of 756 KiB. */
+    private static final int MAX_COMMAND_BYTES = 896 << 10;
 
     /** Larger commands end the connection instead of getting an error frame. */
     private static final int MAX_MESSAGE_BYTES = 1 << 20;

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.model.LabelSamples;
 import com.dellwyn.skyline.server.partition.clock.ClockMonitor;
 import com.dellwyn.skyline.server.partition.clock.PeerClocks;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
@@ -219,7 +220,8 @@ public final class PartitionRole implements AutoCloseable {
         for (byte[] row : state.getTrucks().sampleTrucks(SAMPLE_COUNT, runtime.getRandom())) {
             load.addSampleLatE7(TruckRecord.getLatE7(row, 0))
                     .addSampleLonE7(TruckRecord.getLonE7(row, 0))
-                    .addSampleExtentMeters(measureExtentMeters(row));
+                    .addSampleExtentMeters(measureExtentMeters(row))
+                    .addSampleLabels(LabelSamples.extractLabels(row));
             String equipment = TruckRecord.getEquipment(row);
             if (!equipment.isEmpty() && !load.getSampleEquipmentNamesList().contains(equipment)) {
                 load.addSampleEquipmentNames(equipment);

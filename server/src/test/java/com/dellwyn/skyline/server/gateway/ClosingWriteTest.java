@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.gateway.watch.ClientStream;
 import com.dellwyn.skyline.server.gateway.watch.PackedEncoder;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.gateway.watch.WatchSession;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.Status;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -39,7 +40,7 @@ class ClosingWriteTest implements ClientStream {
                 registry,
                 1,
                 1 << 20,
-                _ -> false)) {
+                ClusterLoad::getDefaultInstance)) {
             eventLoop.execute(() -> {
                 session = queries.openSession(eventLoop, new PackedEncoder(), this);
                 session.sendError("q", Status.INVALID_ARGUMENT.withDescription("x".repeat(10_000)));

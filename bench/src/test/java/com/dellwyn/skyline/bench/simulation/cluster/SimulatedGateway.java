@@ -26,6 +26,7 @@ import com.dellwyn.skyline.server.gateway.watch.Reachability;
 import com.dellwyn.skyline.server.node.NodeEnvironment;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.partition.FleetClient;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.security.Caller;
@@ -69,7 +70,7 @@ final class SimulatedGateway extends SkylineGrpc.SkylineImplBase {
                 environment.registry(),
                 limits.maxQueriesPerStream(),
                 limits.maxUnsentBytes(),
-                _ -> true);
+                ClusterLoad::getDefaultInstance);
         TaskGuard.repeatTask(eventLoops.getFirst(), HEALTH_INTERVAL, this::isReady);
     }
 

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
@@ -12,6 +13,7 @@ import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Evaluates one truck for one query. A coordinator may have pruned the truck, so its record is read before and after
@@ -67,8 +69,10 @@ final class Explainer {
 
     private ExplainResponse completeResponse(
             ExplainResponse.Builder response, QueryDefinition definition, boolean hasThreshold, Cut confirmed) {
-        if (!hasEquipment(response.getTruck(), definition.selector().getEquipment())) {
-            response.setProbability(0).addExclusions("equipment");
+        List<String> excludingFields =
+                definition.selector().listExcludingFields(Messages.toRecord(response.getTruck()));
+        if (!excludingFields.isEmpty()) {
+            response.setProbability(0).addAllExclusions(excludingFields);
         }
         if (response.getTruck().hasAvailable() && !response.getTruck().getAvailable()) {
             response.setProbability(0).addExclusions("unavailable");
@@ -117,12 +121,8 @@ final class Explainer {
                 .asRuntimeException();
     }
 
-    private static boolean hasEquipment(Truck truck, String equipment) {
-        return equipment.isEmpty() || equipment.equals(truck.getEquipment());
-    }
-
     private static void requireEquipment(Truck truck, String equipment) {
-        if (!hasEquipment(truck, equipment)) {
+        if (!equipment.isEmpty() && !equipment.equals(truck.getEquipment())) {
             throw Status.FAILED_PRECONDITION
                     .withDescription("truck_id \"%s\" has equipment \"%s\", so it is in no answer for equipment \"%s\""
                             .formatted(truck.getTruckId(), truck.getEquipment(), equipment))

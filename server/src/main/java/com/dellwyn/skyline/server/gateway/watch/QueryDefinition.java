@@ -6,14 +6,14 @@ import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.model.NearbyTrucks;
 import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
-import com.dellwyn.skyline.server.model.Equipment;
 import com.dellwyn.skyline.server.model.Quantity;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 
-/** A validated query. The factories throw INVALID_ARGUMENT. */
+/** A validated query. The factories throw INVALID_ARGUMENT. Its {@code spec} has the selector only if that is private. */
 record QueryDefinition(QuerySpec spec, TruckSelector selector, String selectorId, FacePoint pickup) {
     private static final double MIN_THRESHOLD = 1e-6;
 
@@ -59,14 +59,31 @@ record QueryDefinition(QuerySpec spec, TruckSelector selector, String selectorId
         }
         setLimits(moved, move);
         WindowParser.applyMove(moved, move);
-        boolean keepsEquipment = !move.hasEquipment() && !move.getClearLimits();
+        TruckSelector movedSelector = SelectorParser.applyMove(selector, move);
+        return movedSelector.equals(selector)
+                ? new QueryDefinition(
+                        moved.build(), selector, selectorId, FacePoint.fromE7(moved.getLatE7(), moved.getLonE7()))
+                : new QueryDefinition(moved.clearSelector(), movedSelector);
+    }
+
+    /** See {@link SelectorQuota}. {@code equalSelector} replaces the selector. */
+    QueryDefinition withMethod(TruckSelector equalSelector, boolean isPrivate) {
         return new QueryDefinition(
-                moved, keepsEquipment ? selector : TruckSelector.parse(Equipment.normalize(move.getEquipment())));
+                spec.toBuilder()
+                        .setSelector(isPrivate ? equalSelector.getText() : "")
+                        .build(),
+                equalSelector,
+                selectorId,
+                pickup);
+    }
+
+    boolean isPrivate() {
+        return !spec.getSelector().isEmpty();
     }
 
     /** Returns the selector in the key of the query's zone. */
     String getZoneSelector() {
-        return selector.getText();
+        return isPrivate() ? NearbyTrucks.SELECTOR : selector.getText();
     }
 
     private static void setLimits(QuerySpec.Builder spec, Move move) {

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.PeerChannels;
@@ -21,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Answers queries for all transports of a gateway: standing queries, one-shot queries and explanations. */
@@ -52,7 +52,7 @@ public final class QueryService implements AutoCloseable {
             MeterRegistry registry,
             int maxQueriesPerStream,
             long maxUnsentBytes,
-            Predicate<String> isFleetEquipment) {
+            Supplier<ClusterLoad> loads) {
         this.eventLoops = eventLoops;
         this.workers = runtime::startVirtualThread;
         SuspensionDetector suspensions = new SuspensionDetector(
@@ -68,7 +68,7 @@ public final class QueryService implements AutoCloseable {
                 new WatchedZones(),
                 new Readiness(runtime.getMonotonicNs()),
                 new WatchMetrics(registry, freshness),
-                new SelectorQuota(isFleetEquipment, runtime::getMonotonicNs),
+                new SelectorQuota(loads, runtime::getMonotonicNs, maxUnsentBytes / 2),
                 new StreamBudget(maxUnsentBytes, runtime.getMonotonicNs()),
                 maxQueriesPerStream);
         registry.gauge("skyline.gateway.unsent.bytes", services.streamBudget(), StreamBudget::getHeldByteCount);

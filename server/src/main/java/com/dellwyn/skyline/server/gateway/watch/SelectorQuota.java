@@ -1,83 +1,214 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.engine.model.NearbyTrucks;
+import com.dellwyn.skyline.engine.model.TruckSelector;
+import com.dellwyn.skyline.server.model.LabelSamples;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the equipment names in queries that the fleet is not known to have, since each makes partitions and coordinators
- * keep another index. Such a name counts while a query uses it and for {@link #RETENTION} afterwards, as long as its
- * empty zones stay loaded. It never displaces a name of the fleet. Thread-safe.
+ * Chooses how the selector of each query of a gateway is served, and refuses those that do not fit. Thread-safe.
+ *
+ * <p>A <em>shared</em> selector has an index in each partition and zones of its own, so its cost follows the trucks that it selects.
+ * It counts while a query uses it and for {@link #RETENTION} afterwards, as long as its zones stay loaded. The equipment names of the
+ * fleet always fit. A <em>private</em> selector is evaluated for each query in a zone of {@link NearbyTrucks}, which limits those.
  */
 final class SelectorQuota {
-    static final int MAX_NAME_COUNT = 64;
+    static final int MAX_SHARED_COUNT = 64;
     static final Duration RETENTION = Duration.ofSeconds(10);
 
+    /** The shared selectors together select at most this multiple of the fleet, or {@link #MIN_TRUCK_LIMIT} trucks. */
+    static final double MAX_FLEET_MULTIPLE = 2;
+
+    static final long MIN_TRUCK_LIMIT = 1_000_000;
+
+    /** Lists of carriers are mostly personal, so they are shared only after this many queries have used them. */
+    static final int MAX_PRIVATE_QUERY_COUNT = 200;
+
     private static final class Usage {
-        int queryCount;
-        long releasedNanos;
+        /** The one copy that all queries refer to. */
+        final TruckSelector selector;
+
+        int privateQueryCount;
+        int sharedQueryCount;
+        boolean isShared;
+        long releasedNs;
+
+        Usage(TruckSelector selector) {
+            this.selector = selector;
+        }
     }
 
-    private final Predicate<String> isFleetEquipment;
+    private final Supplier<ClusterLoad> loads;
     private final LongSupplier nanoClock;
-    private final Map<String, Usage> usageByName = new HashMap<>();
+    private final long maxByteCount;
+    private final Map<TruckSelector, Usage> usages = new HashMap<>();
+    private final Map<TruckSelector, Usage> sharedUsages = new HashMap<>();
+    private long byteCount;
 
-    /** {@code isFleetEquipment} must accept a bounded number of names. */
-    SelectorQuota(Predicate<String> isFleetEquipment, LongSupplier nanoClock) {
-        this.isFleetEquipment = isFleetEquipment;
+    /** {@code maxByteCount} limits the heap usage of the selectors. */
+    SelectorQuota(Supplier<ClusterLoad> loads, LongSupplier nanoClock, long maxByteCount) {
+        this.loads = loads;
         this.nanoClock = nanoClock;
+        this.maxByteCount = maxByteCount;
     }
 
+    /**
+     * Returns {@code definition} with the method of its selector, and counts it until {@link #releaseSelector}. Throws
+     * RESOURCE_EXHAUSTED if no method fits.
+     */
     QueryDefinition acquireSelector(QueryDefinition definition) {
-        acquireName(definition.getZoneSelector());
-        return definition;
+        return definition.selector().selectsAll() ? definition : admitQuery(definition);
     }
 
+    /** {@code definition} is a result of {@link #acquireSelector}. */
     void releaseSelector(QueryDefinition definition) {
-        releaseName(definition.getZoneSelector());
-    }
-
-    /** Counts a query until {@link #releaseName}, or throws RESOURCE_EXHAUSTED if the name is one too many. */
-    void acquireName(String equipment) {
-        if (!equipment.isEmpty()) {
-            synchronized (this) {
-                if (!usageByName.containsKey(equipment)) {
-                    requireCapacity(equipment);
-                }
-                usageByName.computeIfAbsent(equipment, _ -> new Usage()).queryCount++;
+        if (definition.selector().selectsAll()) {
+            return;
+        }
+        synchronized (this) {
+            Usage usage = Objects.requireNonNull(usages.get(definition.selector()));
+            if (definition.isPrivate()) {
+                usage.privateQueryCount--;
+            } else {
+                usage.sharedQueryCount--;
+                usage.releasedNs = nanoClock.getAsLong();
             }
+            removeIfUnused(usage);
         }
     }
 
-    void releaseName(String equipment) {
-        if (!equipment.isEmpty()) {
-            synchronized (this) {
-                Usage usage = Objects.requireNonNull(usageByName.get(equipment));
-                usage.queryCount--;
-                usage.releasedNanos = nanoClock.getAsLong();
-            }
+    private synchronized QueryDefinition admitQuery(QueryDefinition definition) {
+        Usage usage = usages.get(definition.selector());
+        if (usage == null || !usage.isShared) {
+            expireSharedSelectors();
         }
+        if (usage == null) {
+            requireMemory(definition.selector());
+            usage = new Usage(definition.selector());
+        }
+        boolean isPrivate = choosePrivate(definition, usage);
+        if (usages.putIfAbsent(usage.selector, usage) == null) {
+            byteCount += usage.selector.countBytes();
+        }
+        if (isPrivate) {
+            usage.privateQueryCount++;
+        } else {
+            usage.sharedQueryCount++;
+            usage.isShared = true;
+            sharedUsages.put(usage.selector, usage);
+        }
+        return definition.withMethod(usage.selector, isPrivate);
     }
 
-    private void requireCapacity(String equipment) {
-        long nowNanos = nanoClock.getAsLong();
-        usageByName
-                .values()
-                .removeIf(usage -> usage.queryCount == 0 && nowNanos - usage.releasedNanos > RETENTION.toNanos());
-        if (!isFleetEquipment.test(equipment)
-                && usageByName.keySet().stream()
-                                .filter(isFleetEquipment.negate())
-                                .count()
-                        >= MAX_NAME_COUNT) {
+    private boolean choosePrivate(QueryDefinition definition, Usage usage) {
+        boolean mayBePrivate = definition.spec().hasMaxDistanceMiles()
+                && definition.spec().getMaxDistanceMiles() <= NearbyTrucks.MAX_RADIUS_MILES;
+        // A query that moves keeps its method, so that it gets a difference instead of a reset.
+        if (mayBePrivate && definition.isPrivate()) {
+            return true;
+        }
+        if (usage.isShared) {
+            return false;
+        }
+        if (mayBePrivate && usage.selector.hasCarrierList() && usage.privateQueryCount < MAX_PRIVATE_QUERY_COUNT) {
+            return true;
+        }
+        String refusal = findSharingRefusal(usage.selector);
+        if (refusal != null && !mayBePrivate) {
             throw Status.RESOURCE_EXHAUSTED
-                    .withDescription(
-                            "equipment is \"%s\", which few or no trucks have, and queries may use at most %d such names in %d s"
-                                    .formatted(equipment, MAX_NAME_COUNT, RETENTION.toSeconds()))
+                    .withDescription("%s; set max_distance_miles to at most %d, or use a filter that other queries use"
+                            .formatted(refusal, NearbyTrucks.MAX_RADIUS_MILES))
                     .asRuntimeException();
+        }
+        return refusal != null;
+    }
+
+    private @Nullable String findSharingRefusal(TruckSelector selector) {
+        ClusterLoad load = loads.get();
+        if (isFleetEquipment(selector, load)) {
+            return null;
+        }
+        List<TruckSelector> others = sharedUsages.keySet().stream()
+                .filter(other -> !isFleetEquipment(other, load))
+                .toList();
+        if (others.size() >= MAX_SHARED_COUNT) {
+            return "the filter (%s) is new, but queries may use at most %d different filters in %d s"
+                    .formatted(selector.formatFields(), MAX_SHARED_COUNT, RETENTION.toSeconds());
+        }
+        List<byte[]> sample =
+                load.getSampleLabelsList().stream().map(ByteString::toByteArray).toList();
+        long truckLimit = Math.max(MIN_TRUCK_LIMIT, (long) (MAX_FLEET_MULTIPLE * (double) load.getTruckCount()));
+        long truckCount = estimateTruckCount(selector, sample, load);
+        long usedCount = others.stream()
+                .mapToLong(other -> estimateTruckCount(other, sample, load))
+                .sum();
+        return usedCount + truckCount <= truckLimit
+                ? null
+                : String.format(
+                        Locale.ROOT,
+                        "the filter (%s) is new and selects about %,d trucks, but the filters of the last %d s already select"
+                                + " %,d of the %,d that all may select together",
+                        selector.formatFields(),
+                        truckCount,
+                        RETENTION.toSeconds(),
+                        usedCount,
+                        truckLimit);
+    }
+
+    /** Without a sample, no truck is known to have a label, so the selector of a list of excluded carriers selects all. */
+    private static long estimateTruckCount(TruckSelector selector, List<byte[]> sample, ClusterLoad load) {
+        if (sample.isEmpty()) {
+            return selector.matchesTruck(LabelSamples.UNLABELLED.toByteArray()) ? load.getTruckCount() : 0;
+        }
+        return load.getTruckCount()
+                * sample.stream().filter(selector::matchesTruck).count()
+                / sample.size();
+    }
+
+    private static boolean isFleetEquipment(TruckSelector selector, ClusterLoad load) {
+        return load.getEquipmentNamesList().contains(selector.getText());
+    }
+
+    private void requireMemory(TruckSelector selector) {
+        if (byteCount + selector.countBytes() > maxByteCount) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription(String.format(
+                            Locale.ROOT,
+                            "the filter (%s) is new, but this gateway's filters already take %,d of %,d bytes; use shorter lists,"
+                                    + " a filter that other queries use, or another gateway",
+                            selector.formatFields(),
+                            byteCount,
+                            maxByteCount))
+                    .asRuntimeException();
+        }
+    }
+
+    private void expireSharedSelectors() {
+        long nowNs = nanoClock.getAsLong();
+        for (Usage usage : List.copyOf(sharedUsages.values())) {
+            if (usage.sharedQueryCount == 0 && nowNs - usage.releasedNs > RETENTION.toNanos()) {
+                usage.isShared = false;
+                sharedUsages.remove(usage.selector);
+                removeIfUnused(usage);
+            }
+        }
+    }
+
+    private void removeIfUnused(Usage usage) {
+        if (!usage.isShared && usage.privateQueryCount == 0) {
+            usages.remove(usage.selector);
+            byteCount -= usage.selector.countBytes();
         }
     }
 }

@@ -72,7 +72,7 @@ public final class UpdateValidator {
         return validateName("truck_id", truckId, TruckIds.MAX_BYTE_COUNT);
     }
 
-    static ByteString validateName(String field, String name, int maxByteCount) {
+    public static ByteString validateName(String field, String name, int maxByteCount) {
         ByteString bytes = ByteString.copyFromUtf8(name);
         if (bytes.isEmpty() || bytes.size() > maxByteCount) {
             throw Statuses.createInvalidArgument(

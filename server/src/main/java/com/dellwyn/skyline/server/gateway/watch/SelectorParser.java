@@ -1,0 +1,52 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import com.dellwyn.skyline.api.Move;
+import com.dellwyn.skyline.api.NameList;
+import com.dellwyn.skyline.engine.model.TruckLabels;
+import com.dellwyn.skyline.engine.model.TruckSelector;
+import com.dellwyn.skyline.server.model.Equipment;
+import com.dellwyn.skyline.server.model.Statuses;
+import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
+import java.util.List;
+
+/** Validates the fields of a query that make up its {@link TruckSelector}. */
+final class SelectorParser {
+    static final int MAX_CARRIER_COUNT = 1_000;
+
+    private SelectorParser() {}
+
+    /** Returns {@code current} with the fields of {@code move}, or throws INVALID_ARGUMENT. */
+    static TruckSelector applyMove(TruckSelector current, Move move) {
+        TruckSelector kept = move.getClearLimits() ? TruckSelector.ALL : current;
+        if (!(move.hasEquipment()
+                || move.hasRequireTags()
+                || move.hasOnlyCarriers()
+                || move.hasExcludeCarriers()
+                || move.getClearOnlyCarriers())) {
+            return kept;
+        }
+        List<String> keptCarriers = move.getClearOnlyCarriers() ? null : kept.getOnlyCarriers();
+        return new TruckSelector(
+                move.hasEquipment() ? Equipment.normalize(move.getEquipment()) : kept.getEquipment(),
+                move.hasRequireTags()
+                        ? Equipment.normalizeTags(
+                                "require_tags", move.getRequireTags().getNamesList())
+                        : kept.getRequiredTags(),
+                move.hasOnlyCarriers() ? validateCarriers("only_carriers", move.getOnlyCarriers()) : keptCarriers,
+                move.hasExcludeCarriers()
+                        ? validateCarriers("exclude_carriers", move.getExcludeCarriers())
+                        : kept.getExcludedCarriers());
+    }
+
+    private static List<String> validateCarriers(String field, NameList carriers) {
+        if (carriers.getNamesCount() > MAX_CARRIER_COUNT) {
+            throw Statuses.createInvalidArgument("%s has %d entries, but must have at most %d"
+                    .formatted(field, carriers.getNamesCount(), MAX_CARRIER_COUNT));
+        }
+        for (int index = 0; index < carriers.getNamesCount(); index++) {
+            var _ = UpdateValidator.validateName(
+                    field + "[" + index + "]", carriers.getNames(index), TruckLabels.MAX_CARRIER_BYTES);
+        }
+        return carriers.getNamesList();
+    }
+}
