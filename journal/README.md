@@ -94,6 +94,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Memory admission by reported bytes](memory-admission.md)
 - [Scopes, JWTs and credentials that reload](scopes-and-tokens.md)
 - [Stops and starts behind load balancers](stops-behind-load-balancers.md)
+- [The Kafka connectors](kafka-connectors.md)
 
 ## Clients, command line and console
 

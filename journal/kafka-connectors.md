@@ -1,0 +1,45 @@
+# The Kafka connectors
+
+**Problem.** A sink gets records again after every crash, and a source publishes them again. Neither may take a truck back, or lose its last value.
+One sink task must sustain 60,000 updates/s, and the source must keep up with it.
+
+## The time of a record without `observed_at_ms`
+
+The cluster gives such an update the current time, so a second delivery undoes later ones. Each option below that has a result was run as a change of the final code.
+
+| option | result |
+| --- | --- |
+| Send it without a time, as the client library does | `ConnectorsTest` fails: prices go back in the feed after the worker is killed. |
+| The offset as `update_number`, and the topic partition as `writer_id` | Not built. Partitions forget a writer after an hour, and then refuse its old send times, so a sink that was down cannot tell a repeat from a new record. An old backlog would also count as current positions. |
+| The record's timestamp | `ConnectorsTest` fails: a tie keeps the stored value, so the second record of a truck within a millisecond is lost. |
+| That, plus 1 ms for each collision | 5 of the 11 cases of `PartitionProgressTest` fail: a commit between two colliding records makes the next task give the second the first one's time. |
+| **That, and no commit within such a run** | Passes. Offsets of records without a time are committed 2 s later. |
+| That, and no commit at all until a later timestamp arrives | Not built. It closes the last gap, a tie across 10 s of silence and a restart, but an idle topic would show a consumer lag for good. |
+
+The sink never waits for a result in `put`. Every update has a time, so retries need no order. Committing the consumed offsets, which is the default of `preCommit`, fails `ConnectorsTest` too.
+
+`PERMISSION_DENIED` is the code both for another carrier's truck and for a token without the scope. The second must not empty a topic into the dead-letter topic.
+The task tells them apart by sending an empty update, which only the second refuses with that code.
+
+## Repeats of the source
+
+| option | verdict |
+| --- | --- |
+| At least once | Old versions follow new ones in the topic after a crash. Available with `skyline.allow.repeats`. |
+| After a restart, publish only each truck's newest change | No truck goes back, but a warehouse loses the changes in between. Not built. |
+| Read the topic's end at the start | Needs the connector's own Kafka credentials. Not built. |
+| **Kafka's transactions, one per page** | A connector cannot see whether its worker has them, so it requires `exactly.once.support=required`. |
+
+A lost offset fails the task. A silent new export would hide a gap in a warehouse's history.
+
+## Rates
+
+`bin/test-connectors measure`: one task works off 3,000,000 full updates with four fixes for 500,000 trucks, on three nodes with TLS, 40 partitions and no queries.
+The broker and the worker ran on Java 17. These are single runs on 32 Xeon vCPUs, at a load average of about 40 from other work.
+
+| | sink | source, export | source, feed | worker's cores |
+| --- | --- | --- | --- | --- |
+| The source reads, converts and commits in turn | 106,000/s | 43,000/s | **54,000/s** | 1.6, 1.5, 1.3 |
+| It reads the next page meanwhile | 116,000/s | 64,000/s | 81,000/s | 1.8, 2.4, 2.0 |
+
+The sink's code is the same in both rows. The source is one task, because a truck's changes cross partitions, so it does not reach 1,000,000 changes/s.
