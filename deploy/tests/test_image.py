@@ -62,7 +62,7 @@ class ImageTest(unittest.TestCase):
         run = ["run", "--isolation=chroot", *(f"--volume={volume}" for volume in volumes), container, "--"]
 
         # Buildah answers SIGTERM with SIGKILL, so the test signals the container's first process itself.
-        record_pid = ["sh", "-c", 'echo $$ >/tmp/pid && exec "$@"', "sh"]
+        record_pid = ["/bin/sh", "-c", 'echo $$ >/tmp/pid && exec "$@"', "sh"]
         pid_file = Path(self.run_buildah("mount", container), "tmp/pid")
 
         with subprocess.Popen([*self.buildah, *run, *record_pid, *image["Entrypoint"], *image["Cmd"]]) as node:
