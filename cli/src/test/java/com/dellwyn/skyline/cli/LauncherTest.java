@@ -63,6 +63,26 @@ final class LauncherTest {
         assertThat(result.stderr()).contains("built", "the build failed");
     }
 
+    @Test
+    void deletesOldBuildsExceptThoseOfRunningProcesses() throws IOException {
+        startLauncher().awaitSuccess();
+        Path runtimes = checkout.resolve("target/runtime");
+        Path usedLibrary = runtimes.resolve("current/lib").toRealPath();
+        Process node = new ProcessBuilder("bash", "-c", "read", usedLibrary + "/skyline-cli.jar").start();
+        try {
+            for (int buildIndex = 0; buildIndex < 4; buildIndex++) {
+                writeScript("cli/src/main/Main.java", "");
+                startLauncher().awaitSuccess();
+            }
+        } finally {
+            node.destroy();
+        }
+
+        assertThat(usedLibrary).exists();
+        assertThat(runtimes.toFile().list((_, name) -> name.startsWith("build.")))
+                .hasSize(4);
+    }
+
     private Program startLauncher() {
         return new Program(directory, List.of(link.toString(), "status", "two words"));
     }
