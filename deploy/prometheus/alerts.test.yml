@@ -33,6 +33,16 @@ tests:
             exp_annotations: { summary: "Partitions lack a replica, so one more failure can stop their updates." }
   - interval: 1m
     input_series:
+      - { series: 'skyline_cluster_degraded_zones{job="skyline",instance="a"}', values: 0x9 5x9 }
+    alert_rule_test:
+      - { alertname: SkylineZoneRedundancyLost, eval_time: 14m }
+      - alertname: SkylineZoneRedundancyLost
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { job: skyline, severity: warning }
+            exp_annotations: { summary: "Zones lack their second evaluator, so a failure would delay answers. Add CPUs, memory or nodes." }
+  - interval: 1m
+    input_series:
       - { series: 'skyline_cluster_has_control_leader{job="skyline",instance="a"}', values: 1x9 0x5 }
     alert_rule_test:
       - { alertname: SkylineLeaderMissing, eval_time: 10m }

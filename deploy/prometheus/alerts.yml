@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "Partitions lack a replica, so one more failure can stop their updates."
 
+      - alert: SkylineZoneRedundancyLost
+        expr: min by (job) (skyline_cluster_degraded_zones) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Zones lack their second evaluator, so a failure would delay answers. Add CPUs, memory or nodes."
+
       - alert: SkylineLeaderMissing
         expr: min by (job) (skyline_cluster_leaderless_partitions) > 0 or max by (job) (skyline_cluster_has_control_leader) == 0
         for: 1m

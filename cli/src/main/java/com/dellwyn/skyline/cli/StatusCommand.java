@@ -85,6 +85,11 @@ final class StatusCommand extends ClientCommand {
                 partitions.stream().filter(PartitionStatus::hasLeader).count(),
                 partitions.size(),
                 status.hasControlLeader() ? "node " + status.getControlLeader() : "none");
+        if (status.getDegradedZoneCount() > 0) {
+            out.printf(
+                    "%d zones lack an evaluator, so a failure would delay their answers by seconds. If this lasts, add CPUs, memory or nodes.%n",
+                    status.getDegradedZoneCount());
+        }
         status.getProblemsList().forEach(out::println);
     }
 
@@ -96,7 +101,8 @@ final class StatusCommand extends ClientCommand {
 
     static long countZones(StatusResponse status, int nodeId) {
         return status.getZonesList().stream()
-                .filter(zone -> zone.getCoordinator() == nodeId)
+                .filter(zone -> zone.getCoordinator() == nodeId
+                        || (zone.hasSecondCoordinator() && zone.getSecondCoordinator() == nodeId))
                 .count();
     }
 
@@ -152,11 +158,12 @@ final class StatusCommand extends ClientCommand {
     }
 
     private static Table tabulateZones(List<ZoneStatus> zones) {
-        var table = new Table("ZONE", ">COORDINATOR", ">QUERIES", ">CANDIDATES", ">FILTERS");
+        var table = new Table("ZONE", ">COORDINATOR", ">SECOND", ">QUERIES", ">CANDIDATES", ">FILTERS");
         for (ZoneStatus zone : zones) {
             table.addRow(
                     zone.getZone(),
                     zone.getCoordinator(),
+                    zone.hasSecondCoordinator() ? String.valueOf(zone.getSecondCoordinator()) : "-",
                     formatKnown(zone.hasQueryCount(), zone.getQueryCount()),
                     formatKnown(zone.hasCandidateCount(), zone.getCandidateCount()),
                     formatKnown(zone.hasFilterCount(), zone.getFilterCount()));

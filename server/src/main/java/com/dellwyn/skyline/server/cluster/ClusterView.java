@@ -53,6 +53,11 @@ public interface ClusterView {
     /** Returns the nodes that host {@code partition} or are joining or leaving it, the preferred leader first. */
     List<Integer> getReplicaNodeIds(int partition);
 
+    /** Returns the number of evaluators that the policy asks for each zone. */
+    default int getZoneReplicaCount() {
+        return 1;
+    }
+
     /** Returns the lane of {@code nodeId}, from 0 to 2. */
     default int getLane(int nodeId) {
         return 0;

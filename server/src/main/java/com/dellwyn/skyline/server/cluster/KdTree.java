@@ -4,11 +4,16 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.proto.KdEntry;
 import com.dellwyn.skyline.server.proto.KdEntry.Axis;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** An immutable subdivision of the globe, with one root per cube face. It serves as the region map and the zone map. */
 public record KdTree(List<Node> faces) {
@@ -23,7 +28,37 @@ public record KdTree(List<Node> faces) {
         }
     }
 
-    public record Leaf(Tile tile, List<Integer> values) implements Node {}
+    /**
+     * A region or a zone.
+     *
+     * @param values the partition of a region, or the first evaluator of each shard of a zone
+     * @param secondValues the second evaluator of each shard, or {@link #NO_NODE}
+     */
+    public record Leaf(Tile tile, List<Integer> values, List<Integer> secondValues) implements Node {
+        public static final int NO_NODE = -1;
+
+        public Leaf(Tile tile, List<Integer> values) {
+            this(tile, values, Collections.nCopies(values.size(), NO_NODE));
+        }
+
+        /** Creates a zone from the evaluators of each shard, of which there are at most two. */
+        public static Leaf createZone(Tile tile, List<List<Integer>> evaluatorIdsByShard) {
+            return new Leaf(
+                    tile,
+                    evaluatorIdsByShard.stream()
+                            .map(ids -> ids.isEmpty() ? NO_NODE : ids.getFirst())
+                            .toList(),
+                    evaluatorIdsByShard.stream()
+                            .map(ids -> ids.size() < 2 ? NO_NODE : ids.get(1))
+                            .toList());
+        }
+
+        public List<Integer> getEvaluatorIds(int shard) {
+            return Stream.of(values.get(shard), secondValues.get(shard))
+                    .filter(id -> id != NO_NODE)
+                    .toList();
+        }
+    }
 
     public record Split(Tile tile, Divider divider, Node low, Node high) implements Node {}
 
@@ -90,6 +125,22 @@ public record KdTree(List<Node> faces) {
         return create(tile -> replaceLeaves(faces.get(tile.face()), replacer));
     }
 
+    /** Returns a tree in which each of {@code subtrees} has replaced the node with its tile. */
+    public KdTree replaceSubtrees(Collection<Node> subtrees) {
+        Map<Tile, Node> subtreesByTile = Maps.uniqueIndex(subtrees, Node::tile);
+        return create(tile -> replaceSubtrees(faces.get(tile.face()), subtreesByTile));
+    }
+
+    private static Node replaceSubtrees(Node node, Map<Tile, Node> subtreesByTile) {
+        Node replacement = subtreesByTile.get(node.tile());
+        if (replacement != null) {
+            return replacement;
+        }
+        return node instanceof Split(Tile tile, Divider divider, Node low, Node high)
+                ? new Split(tile, divider, replaceSubtrees(low, subtreesByTile), replaceSubtrees(high, subtreesByTile))
+                : node;
+    }
+
     private static Node replaceLeaves(Node node, Function<Leaf, Node> replacer) {
         return switch (node) {
             case Leaf leaf -> replacer.apply(leaf);
@@ -111,7 +162,10 @@ public record KdTree(List<Node> faces) {
     private static Node decodeNode(Tile tile, Iterator<KdEntry> entries) {
         KdEntry entry = entries.next();
         if (entry.getAxis() == Axis.AXIS_NONE) {
-            return new Leaf(tile, List.copyOf(entry.getValuesList()));
+            List<Integer> values = List.copyOf(entry.getValuesList());
+            return entry.getSecondValuesCount() == 0
+                    ? new Leaf(tile, values)
+                    : new Leaf(tile, values, List.copyOf(entry.getSecondValuesList()));
         }
         return new Divider(entry.getAxis(), entry.getBoundary())
                 .splitTile(tile, low -> decodeNode(low, entries), high -> decodeNode(high, entries));
@@ -120,7 +174,13 @@ public record KdTree(List<Node> faces) {
     private static void encodeNode(Node node, List<KdEntry> entries) {
         switch (node) {
             case Leaf leaf ->
-                entries.add(KdEntry.newBuilder().addAllValues(leaf.values()).build());
+                entries.add(KdEntry.newBuilder()
+                        .addAllValues(leaf.values())
+                        .addAllSecondValues(
+                                leaf.secondValues().stream().allMatch(id -> id == Leaf.NO_NODE)
+                                        ? List.of()
+                                        : leaf.secondValues())
+                        .build());
             case Split split -> {
                 entries.add(KdEntry.newBuilder()
                         .setAxis(split.divider().axis())

@@ -10,36 +10,34 @@ import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.TickSchedule;
-import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link ClusterView} of one {@link ClusterState}, indexed for lookups. Thread-safe. */
 public final class StateView implements ClusterView {
     private static final int MAX_ROUTE_LENGTH = 8;
 
+    /** About 2,200 km. Cells are smaller from six partitions on, so that a continent has a few for each. */
+    private static final double MAX_REGION_CELL_SIDE = 0.35;
+
     private final ClusterState state;
-    private final KdTree regions;
+    private final @Nullable KdTree regions;
     private final KdTree zones;
     private final Map<Integer, Member> members;
     private final List<List<Integer>> replicaNodeIds;
-    private final Set<ZoneAssignment> assignments;
-    private final Map<ZoneKey, Integer> secondEvaluatorIds;
     private final TickSchedule tickSchedule;
-    private final Supplier<Map<ZoneKey, Integer>> idleFallbackIds;
 
     /** By shard. Computed on first use, because ranking every coordinator for every zone grows quadratically. */
     private final Map<Tile, List<ZoneRoute>> routes = new ConcurrentHashMap<>();
@@ -49,17 +47,13 @@ public final class StateView implements ClusterView {
 
     public StateView(ClusterState state) {
         this.state = state;
-        this.regions = KdTree.decode(state.getRegionsList());
+        this.regions = state.getRegionsCount() == 0 ? null : KdTree.decode(state.getRegionsList());
         this.zones = KdTree.decode(state.getZonesList());
         this.members =
                 state.getMembersList().stream().collect(Collectors.toMap(Member::getNodeId, Function.identity()));
         this.replicaNodeIds = state.getPartitionsList().stream()
                 .map(StateView::getHostNodeIds)
                 .toList();
-        this.assignments = new LinkedHashSet<>(listAssignments(zones));
-        this.secondEvaluatorIds = state.getSecondEvaluatorsList().stream()
-                .collect(Collectors.toMap(ZoneAssignment::getZone, ZoneAssignment::getNodeId));
-        this.idleFallbackIds = Suppliers.memoize(() -> IdleFallbacks.selectFallbacks(state, assignments));
         this.tickSchedule = TickSchedule.selectSchedule(state.getMembersCount(), computeMedianCoreCount(state));
     }
 
@@ -104,13 +98,23 @@ public final class StateView implements ClusterView {
         return group.getMovingSinceVersion() == 0 ? getVoterNodeIds(group) : getHostNodeIds(group);
     }
 
-    /** Returns the coordinator of each shard of each zone, for the empty selector. */
+    /** Returns the first evaluator of each shard of each zone, for the empty selector. */
     public static List<ZoneAssignment> listAssignments(KdTree zoneMap) {
         return zoneMap.getLeaves().stream()
                 .flatMap(leaf -> IntStream.range(0, leaf.values().size())
                         .mapToObj(shard -> createAssignment(
                                 ZoneKeys.create(leaf.tile(), "", shard),
                                 leaf.values().get(shard))))
+                .toList();
+    }
+
+    /** Returns every evaluator of each shard of {@code zones}, for all trucks. */
+    public static List<ZoneAssignment> listEvaluators(List<Leaf> zones) {
+        return zones.stream()
+                .flatMap(leaf -> IntStream.range(0, leaf.values().size())
+                        .boxed()
+                        .flatMap(shard -> leaf.getEvaluatorIds(shard).stream()
+                                .map(nodeId -> createAssignment(ZoneKeys.create(leaf.tile(), "", shard), nodeId))))
                 .toList();
     }
 
@@ -151,7 +155,7 @@ public final class StateView implements ClusterView {
     public List<Integer> listEngineNodeIds() {
         return Stream.concat(
                         state.getPartitionsList().stream().flatMap(group -> getHostNodeIds(group).stream()),
-                        zones.getLeaves().stream().flatMap(leaf -> leaf.values().stream()))
+                        listEvaluators(zones.getLeaves()).stream().map(ZoneAssignment::getNodeId))
                 .distinct()
                 .filter(nodeId -> !isNodeDown(nodeId))
                 .toList();
@@ -187,6 +191,11 @@ public final class StateView implements ClusterView {
     }
 
     @Override
+    public int getZoneReplicaCount() {
+        return Math.max(1, state.getZoneReplicaCount());
+    }
+
+    @Override
     public int getLane(int nodeId) {
         return findMember(nodeId).map(Member::getLane).orElse(0);
     }
@@ -215,13 +224,25 @@ public final class StateView implements ClusterView {
 
     @Override
     public boolean hasRedundantEvaluators(int nodeId) {
-        return secondEvaluatorIds.keySet().stream()
-                .anyMatch(zone -> findEvaluatorIds(zone).contains(nodeId));
+        return state.getLoadedZonesList().stream()
+                .flatMap(zone -> findRoute(zone).stream())
+                .anyMatch(route ->
+                        route.evaluatorIds().size() > 1 && route.evaluatorIds().contains(nodeId));
     }
 
     @Override
     public int findRegion(FacePoint position) {
-        return regions.findLeaf(position).values().getFirst();
+        return regions == null
+                ? findCellRegion(position)
+                : regions.findLeaf(position).values().getFirst();
+    }
+
+    /** Without a map, the cells of a grid go to the partitions in rotation, which spreads a fleet wherever it is. */
+    private int findCellRegion(FacePoint position) {
+        double side = Math.min(MAX_REGION_CELL_SIDE, 2.0 / getPartitionCount());
+        int column = (int) Math.floor(position.u() / side);
+        int row = (int) Math.floor(position.v() / side);
+        return Math.floorMod(column + row * (int) Math.sqrt(getPartitionCount()), getPartitionCount());
     }
 
     @Override
@@ -239,8 +260,7 @@ public final class StateView implements ClusterView {
         return routes.computeIfAbsent(
                 zone.tile(),
                 tile -> IntStream.range(0, zone.values().size())
-                        .mapToObj(shard -> createRoute(
-                                ZoneKeys.create(tile, "", shard), zone.values().get(shard)))
+                        .mapToObj(shard -> createRoute(ZoneKeys.create(tile, "", shard), zone.getEvaluatorIds(shard)))
                         .toList());
     }
 
@@ -265,11 +285,15 @@ public final class StateView implements ClusterView {
 
     /** Returns the route of {@code zone} for the empty selector, if the zone is in the current map. */
     public Optional<ZoneRoute> findRoute(ZoneKey zone) {
+        return findLeaf(zone).map(leaf -> getRoutes(leaf).get(zone.getShard()));
+    }
+
+    private Optional<Leaf> findLeaf(ZoneKey zone) {
         Tile tile = ZoneKeys.getTile(zone);
         Leaf leaf = zones.findLeaf(
                 new FacePoint(tile.face(), (tile.minU() + tile.maxU()) / 2, (tile.minV() + tile.maxV()) / 2));
         return leaf.tile().equals(tile) && zone.getShard() < leaf.values().size()
-                ? Optional.of(getRoutes(leaf).get(zone.getShard()))
+                ? Optional.of(leaf)
                 : Optional.empty();
     }
 
@@ -281,33 +305,41 @@ public final class StateView implements ClusterView {
                 .toList();
     }
 
-    private List<Integer> findEvaluatorIds(ZoneKey zone) {
-        return findRoute(zone).map(ZoneRoute::evaluatorIds).orElse(List.of());
+    /** Returns the evaluators that the current map assigns to {@code zone}, whatever their health. */
+    public List<Integer> findEvaluatorIds(ZoneKey zone) {
+        return findLeaf(zone).map(leaf -> leaf.getEvaluatorIds(zone.getShard())).orElse(List.of());
     }
 
-    /** Fallbacks that are down, leaving or slow come last. */
-    private ZoneRoute createRoute(ZoneKey zone, int coordinatorId) {
-        Stream<Integer> fallbackIds =
-                fallbackOrders
-                        .computeIfAbsent(coordinatorId, this::orderFallbacks)
-                        .getOrDefault(zone, List.of())
-                        .stream()
-                        .flatMap(nodeId -> findMember(nodeId).stream())
-                        .sorted(Comparator.comparing(Member::getDown)
-                                .thenComparing(
-                                        member -> member.getDraining() || member.getStopping() || member.getSlow()))
-                        .map(Member::getNodeId);
-        List<Integer> nodeIds = Stream.of(
-                        Stream.of(coordinatorId), Stream.ofNullable(secondEvaluatorIds.get(zone)), fallbackIds)
-                .flatMap(ids -> ids)
-                .filter(members::containsKey)
-                .distinct()
-                .limit(MAX_ROUTE_LENGTH)
+    /** An evaluator that is down or stopping counts as a fallback while the other one runs. */
+    private ZoneRoute createRoute(ZoneKey zone, List<Integer> assignedIds) {
+        List<Integer> runningIds = assignedIds.stream()
+                .filter(id -> findMember(id)
+                        .filter(member -> !member.getDown() && !member.getStopping())
+                        .isPresent())
                 .toList();
-        return new ZoneRoute(zone, nodeIds.stream().limit(2).toList(), nodeIds);
+        List<Integer> evaluatorIds = runningIds.isEmpty()
+                ? assignedIds.stream().filter(members::containsKey).toList()
+                : runningIds;
+        Stream<Integer> fallbackIds = Stream.concat(
+                        assignedIds.stream(),
+                        fallbackOrders
+                                .computeIfAbsent(assignedIds.getFirst(), this::orderFallbacks)
+                                .getOrDefault(zone, List.of())
+                                .stream())
+                .flatMap(nodeId -> findMember(nodeId).stream())
+                .sorted(Comparator.comparing(Member::getDown)
+                        .thenComparing(member -> member.getDraining() || member.getStopping() || member.getSlow()))
+                .map(Member::getNodeId);
+        return new ZoneRoute(
+                zone,
+                evaluatorIds,
+                Stream.concat(evaluatorIds.stream(), fallbackIds)
+                        .distinct()
+                        .limit(MAX_ROUTE_LENGTH)
+                        .toList());
     }
 
-    /** An {@link IdleFallbacks idle node} comes first, then other sites. The zones outside the US are nearly empty, so they are divided separately. */
+    /** Other sites come first. Most zones that are not loaded are empty, so they are divided separately. */
     private Map<ZoneKey, List<Integer>> orderFallbacks(int coordinatorId) {
         String site = findMember(coordinatorId).map(Member::getSite).orElse("");
         Map<Boolean, List<Integer>> idsBySameSite = state.getMembersList().stream()
@@ -316,10 +348,10 @@ public final class StateView implements ClusterView {
                         member -> member.getSite().equals(site),
                         Collectors.mapping(Member::getNodeId, Collectors.toList())));
         Map<ZoneKey, List<Integer>> orders = new HashMap<>();
-        assignments.stream()
+        listAssignments(zones).stream()
                 .filter(assignment -> assignment.getNodeId() == coordinatorId)
                 .map(ZoneAssignment::getZone)
-                .collect(Collectors.partitioningBy(zone -> ZoneKeys.isInUs(ZoneKeys.getTile(zone))))
+                .collect(Collectors.partitioningBy(Set.copyOf(state.getLoadedZonesList())::contains))
                 .values()
                 .forEach(group -> {
                     for (boolean isSameSite : List.of(false, true)) {
@@ -328,13 +360,6 @@ public final class StateView implements ClusterView {
                                         .addAll(nodeIds));
                     }
                 });
-        orders.forEach((zone, nodeIds) -> {
-            Integer idleId = idleFallbackIds.get().get(zone);
-            if (idleId != null) {
-                nodeIds.remove(idleId);
-                nodeIds.addFirst(idleId);
-            }
-        });
         return orders;
     }
 }

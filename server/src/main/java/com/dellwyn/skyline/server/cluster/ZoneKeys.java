@@ -7,10 +7,8 @@ import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 
-/** Conversions between zone keys and tiles, and the area in which most zones lie. */
+/** Conversions between zone keys and tiles. */
 public final class ZoneKeys {
-    public static final Tile CONTINENTAL_US = new Tile(0, -0.52, 0.52, -0.27, 0.27);
-
     private static final int MAX_UNABBREVIATED_BYTES = 160;
     private static final String DIGEST_PREFIX = " #";
 
@@ -28,13 +26,13 @@ public final class ZoneKeys {
         return Messages.toTile(zone.getTile());
     }
 
-    public static boolean isInUs(Tile tile) {
-        return contains(CONTINENTAL_US, tile);
-    }
-
-    /** Returns whether {@code tile} has the US zones and more. */
-    public static boolean enclosesUs(Tile tile) {
-        return contains(tile, CONTINENTAL_US) && !isInUs(tile);
+    /** Returns whether the tiles share more than an edge. */
+    public static boolean overlaps(Tile tile, Tile other) {
+        return tile.face() == other.face()
+                && other.minU() < tile.maxU()
+                && tile.minU() < other.maxU()
+                && other.minV() < tile.maxV()
+                && tile.minV() < other.maxV();
     }
 
     /** Returns whether the trucks of {@code zone} are enough to answer the queries of {@code other}. */

@@ -4,7 +4,6 @@ import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.cluster.StateView;
-import com.dellwyn.skyline.server.control.plan.LoadedZones;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.FoundingStatus;
@@ -47,9 +46,6 @@ public final class ControlAgent implements AutoCloseable {
     /** Up to this many nodes, one without a state reports at every poll, which shortens the start. */
     private static final int MAX_EAGER_REPORTER_COUNT = 8;
 
-    /** A zone that cannot load must not keep the node from taking updates. */
-    private static final long ZONE_LOAD_TIMEOUT_MS = 30_000;
-
     /** With the leaderships and the gateway, a stop takes less than the 30 s that Kubernetes allows by default. */
     private static final long ZONE_HANDOVER_TIMEOUT_MS = 13_000;
 
@@ -68,6 +64,8 @@ public final class ControlAgent implements AutoCloseable {
     private final ControlService service;
     private final ControlClient client;
     private final LocalReplicas replicas;
+    private final ZoneLoader zoneLoader;
+    private final IdleCpuMeter idleCpu;
     private final SeedSurvey seeds;
     private final SingleNodeGuard singleNode;
     private final LeaderAnnouncer announcer;
@@ -89,7 +87,6 @@ public final class ControlAgent implements AutoCloseable {
 
     private NodeReport acceptedReport = NodeReport.getDefaultInstance();
 
-    private long zoneLoadDeadlineMs = Long.MAX_VALUE;
     private long acceptedAtMs;
     private long leaderAnswerMs;
     private int reporterCount;
@@ -111,6 +108,8 @@ public final class ControlAgent implements AutoCloseable {
         this.options = options;
         this.views = views;
         this.roles = roles;
+        idleCpu = new IdleCpuMeter(runtime);
+        zoneLoader = new ZoneLoader(options.getNodeId(), roles, runtime);
         founding = new FoundingParticipant(options, views);
         singleNode = new SingleNodeGuard(options.getNodeId(), views, failure);
         announcer = new LeaderAnnouncer(options, channels, runtime);
@@ -259,7 +258,9 @@ public final class ControlAgent implements AutoCloseable {
                     replicas.deleteUnassignedReplicas(views.get());
                 }
                 if ((views.isViewConfirmed() || !mayHostReplicas()) && replicas.haveRejoined(views.get())) {
-                    loadZones();
+                    if (zoneLoader.loadZones(views.get().getState())) {
+                        client.markZonesLoaded();
+                    }
                     client.markRejoined();
                 }
             } else if (!replicas.hasControlReplica()) {
@@ -277,19 +278,6 @@ public final class ControlAgent implements AutoCloseable {
             }
         } catch (UncheckedIOException e) {
             failureLog.warn("This node cannot open or delete a replica, and keeps trying: " + e.getMessage());
-        }
-    }
-
-    /** A zone starts at its first query, and a load balancer sends none before the node is ready. */
-    private void loadZones() {
-        if (client.hasLoadedZones()) {
-            return;
-        }
-        long nowMs = runtime.getMonotonicMs();
-        zoneLoadDeadlineMs = Math.min(zoneLoadDeadlineMs, nowMs + ZONE_LOAD_TIMEOUT_MS);
-        if (nowMs >= zoneLoadDeadlineMs
-                || roles.tryLoadZones(LoadedZones.listAssignedZones(views.get().getState(), options.getNodeId()))) {
-            client.markZonesLoaded();
         }
     }
 
@@ -365,10 +353,12 @@ public final class ControlAgent implements AutoCloseable {
                 .addAllPartitionLoads(roles.getPartitionLoads())
                 .addAllZoneLoads(roles.getZoneLoads())
                 .setWarmingUp(roles.isWarmingUp())
+                .setOverloaded(roles.isOverloaded())
                 .setReplicasFull(areReplicasFull)
                 .setMemory(memory)
                 .setClock(roles.getClockReport())
                 .putAllMetrics(roles.getMetrics());
+        idleCpu.measureIdleCores().ifPresent(cores -> report.setIdleCores((float) cores));
         lateCutShare.ifPresent(share -> report.setLateCutShare((float) share));
         ReportResponse response = client.sendReport(report.build());
         if (response.getRequestsState()) {

@@ -45,6 +45,9 @@ public interface LocalRoles {
 
     boolean isWarmingUp();
 
+    /** Returns whether an engine has a backlog while the node has no free CPU time. */
+    boolean isOverloaded();
+
     ReplicaMemory getReplicaMemory();
 
     ClockReport getClockReport();

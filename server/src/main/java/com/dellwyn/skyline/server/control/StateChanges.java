@@ -5,9 +5,12 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.ZoneAssignment;
+import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -36,9 +39,14 @@ final class StateChanges {
             changes.add("the region map is redrawn");
         }
         if (!before.getZonesList().equals(after.getZonesList())) {
-            changes.add("the zone map has %d zones"
-                    .formatted(StateView.listAssignments(KdTree.decode(after.getZonesList()))
-                            .size()));
+            Set<ZoneKey> loadedZones = Set.copyOf(after.getLoadedZonesList());
+            Map<Integer, Long> evaluatorCounts =
+                    StateView.listEvaluators(KdTree.decode(after.getZonesList()).getLeaves()).stream()
+                            .filter(evaluator -> loadedZones.contains(evaluator.getZone()))
+                            .collect(Collectors.groupingBy(
+                                    ZoneAssignment::getNodeId, TreeMap::new, Collectors.counting()));
+            changes.add("the zone map has %d loaded zones, with these evaluator counts by node: %s"
+                    .formatted(loadedZones.size(), evaluatorCounts));
         }
         if (before.getWarmingZonesCount() != after.getWarmingZonesCount()) {
             changes.add(after.getWarmingZonesCount() + " zones are warming");

@@ -3,12 +3,9 @@ package com.dellwyn.skyline.server.control;
 import com.dellwyn.skyline.api.NodeStatus;
 import com.dellwyn.skyline.api.PartitionStatus;
 import com.dellwyn.skyline.api.StatusResponse;
-import com.dellwyn.skyline.api.ZoneStatus;
-import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.cluster.StateView;
-import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.control.plan.MemoryAdmission;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.control.plan.ReplicaCapacity;
@@ -16,11 +13,7 @@ import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
-import com.dellwyn.skyline.server.proto.ZoneAssignment;
-import com.dellwyn.skyline.server.proto.ZoneLoad;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 
 /** Combines a state and the nodes' reports into the API's status. */
@@ -83,30 +76,8 @@ final class StatusBuilder {
             status.addProblems(
                     "Queries get no answers, because no running node has the coordinator role. Start one, or add the role to a node's roles and restart it.");
         }
-        Map<ZoneAssignment, ZoneLoad> zones = new LinkedHashMap<>();
-        StateView.listAssignments(KdTree.decode(state.getZonesList()))
-                .forEach(assignment -> zones.put(assignment, ZoneLoad.getDefaultInstance()));
-        for (NodeReport report : observation.getLiveReports()) {
-            for (ZoneLoad load : report.getZoneLoadsList()) {
-                zones.put(
-                        StateView.createAssignment(
-                                load.getZone(), report.getMember().getNodeId()),
-                        load);
-            }
-        }
-        zones.forEach((assignment, load) -> status.addZones(describeZone(assignment, load, observation)));
+        ZoneStatuses.addZones(status, state, observation);
         return status;
-    }
-
-    private static ZoneStatus.Builder describeZone(ZoneAssignment assignment, ZoneLoad load, Observation observation) {
-        ZoneStatus.Builder zone = ZoneStatus.newBuilder()
-                .setZone(ZoneKeys.formatName(assignment.getZone()))
-                .setCoordinator(assignment.getNodeId());
-        return observation.findReport(assignment.getNodeId()).isEmpty()
-                ? zone
-                : zone.setQueryCount(load.getQueryCount())
-                        .setCandidateCount(load.getCandidateCount())
-                        .setFilterCount(load.getFilterCount());
     }
 
     private static NodeStatus.Builder describeNode(Member member, Observation observation) {

@@ -66,6 +66,7 @@ final class ClusterGauges implements MultiCollector {
                 status.getPartitionsList().stream()
                         .filter(partition -> !partition.hasLeader())
                         .count());
+        addGauge(gauges, "degraded_zones", "Zones with queries that lack an evaluator.", status.getDegradedZoneCount());
         addGauge(gauges, "problems", "The problems that the status lists.", status.getProblemsCount());
     }
 

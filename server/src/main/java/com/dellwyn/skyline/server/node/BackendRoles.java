@@ -46,6 +46,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
     private final Resources resources = new Resources();
     private final LateCutMeter lateCuts;
     private final List<BindableService> services = new ArrayList<>();
+    private final BacklogReporter backlogs;
     private final RaftHost raftHost;
     private final CandidateRole candidateRole;
     private final PartitionRole partitionRole;
@@ -113,12 +114,13 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         } else {
             coordinatorRole = null;
         }
-        services.add(resources.addResource(new BacklogReporter(
+        backlogs = resources.addResource(new BacklogReporter(
                 runtime,
                 views,
                 channels.getLiveness(),
                 coordinatorRole == null ? List::of : coordinatorRole::measureBacklogs,
-                candidateRole::measureBacklogs)));
+                candidateRole::measureBacklogs));
+        services.add(backlogs);
     }
 
     public List<BindableService> getServices() {
@@ -187,6 +189,11 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
     @Override
     public boolean isWarmingUp() {
         return environment.isWarmingUp().getAsBoolean();
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return backlogs.isOverloaded();
     }
 
     @Override

@@ -48,7 +48,6 @@ public final class NodeConfig {
             .setIdleTimeoutSeconds((int) GatewayOptions.DEFAULT_IDLE_TIMEOUT.toSeconds())
             .setStandbyLimitMb(MAX_STANDBY_LIMIT_MB)
             .setPolicy(ControlPolicy.newBuilder()
-                    .setZoneTruckLimit(90_000)
                     .setZoneReplicas(2)
                     .setZoneUtilizationLimit(0.85)
                     .setRegionSkewLimit(2)
@@ -233,7 +232,9 @@ public final class NodeConfig {
             requireRange("heap_mb", settings.getHeapMb(), 64, 1_000_000);
         }
         ControlPolicy policy = settings.getPolicy();
-        requireRange("policy.zone_truck_limit", policy.getZoneTruckLimit(), 100, 1_000_000_000);
+        if (policy.hasZoneTruckLimit()) {
+            requireRange("policy.zone_truck_limit", policy.getZoneTruckLimit(), 100, 1_000_000_000);
+        }
         requireRange("policy.zone_replicas", policy.getZoneReplicas(), 1, 2);
         requireRange("policy.zone_utilization_limit", policy.getZoneUtilizationLimit(), 0.05, 100);
         requireRange("policy.position_ttl_seconds", policy.getPositionTtlSeconds(), 0, 1_000_000_000);

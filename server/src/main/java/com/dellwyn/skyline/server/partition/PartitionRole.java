@@ -33,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -45,11 +46,17 @@ public final class PartitionRole implements AutoCloseable {
     private static final Duration LOAD_TIMEOUT = Duration.ofMillis(200);
     private static final int SAMPLE_COUNT = 64;
 
+    /** While a fleet is being loaded, control draws its maps from a single report. */
+    private static final int GROWING_SAMPLE_COUNT = 384;
+
+    private static final double MIN_GROWTH_FACTOR = 1.1;
+
     private final NodeRuntime runtime;
     private final Path feedDirectory;
     private final ReplicaHost host;
     private final HostedPartition.Environment environment;
     private final Map<Integer, HostedPartition> partitions = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> reportedTruckCounts = new ConcurrentHashMap<>();
     private final ScheduledExecutorService proposalExecutor;
     private final FeedMaintenance feeds;
     private final PartitionService service;
@@ -217,7 +224,10 @@ public final class PartitionRole implements AutoCloseable {
                 .setSequence(state.getSequence())
                 .setRepairing(state.getRestarts().isRepairDue(Incarnations.getIncarnation(hosted.getLeaderTerm())))
                 .setTruckCount(state.getTrucks().getTruckCount());
-        for (byte[] row : state.getTrucks().sampleTrucks(SAMPLE_COUNT, runtime.getRandom())) {
+        int truckCount = state.getTrucks().getTruckCount();
+        int previousCount = Objects.requireNonNullElse(reportedTruckCounts.put(hosted.getPartition(), truckCount), 0);
+        int sampleCount = truckCount > MIN_GROWTH_FACTOR * previousCount ? GROWING_SAMPLE_COUNT : SAMPLE_COUNT;
+        for (byte[] row : state.getTrucks().sampleTrucks(sampleCount, runtime.getRandom())) {
             load.addSampleLatE7(TruckRecord.getLatE7(row, 0))
                     .addSampleLonE7(TruckRecord.getLonE7(row, 0))
                     .addSampleExtentMeters(measureExtentMeters(row))

@@ -120,7 +120,9 @@ final class RestoreTest {
                     List<RestoreRequest> requests = listRequests(backup, false);
                     var begin = target.cluster.getNode(2).getFleet().restoreFleet(requests.getFirst());
                     simulation.runFor(Duration.ofNanos(simulation.getRandom().nextLong(30_000_000)));
-                    boolean isApplied = target.applyUpdate(createTruck("live")).getApplied();
+                    boolean isApplied = target.applyUpdate(
+                                    createTruck("live-" + simulation.getRandom().nextInt(8)))
+                            .getApplied();
                     Status.Code code = target.awaitStatus(begin).getCode();
                     restoreCodes.add(code);
 

@@ -97,7 +97,7 @@ final class RowGrowthTest {
                     .toList();
             nodes.forEach(node -> node.process.setMaxHeapBytes(6 * node.getRowBytes()));
             checkState(
-                    results.getFirst().getPartition() != results.getLast().getPartition(),
+                    results.stream().map(UpdateResult::getPartition).distinct().count() == 2,
                     "the fleet is in one partition");
 
             gatherFleet(simulation, cluster);

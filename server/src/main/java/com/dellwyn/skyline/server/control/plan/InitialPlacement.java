@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.control.plan;
 
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
@@ -12,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Places the partitions of a new cluster. Each node shares partitions with about four <em>peers</em>. With two, its loss
+ * Places the partitions and zones of a new cluster. Each node shares partitions with about four <em>peers</em>. With two, its loss
  * would raise their load by half. With many, almost any two failures would take some partition's majority. See
  * journal/inventories.md.
  */
@@ -31,6 +34,7 @@ final class InitialPlacement {
         Map<Integer, Integer> leaderCounts = new HashMap<>();
         List<GroupPlacement> partitions = new ArrayList<>();
         for (int partition = 0; partition < partitionCount; partition++) {
+            selector.setGroupCount(partition + 1);
             List<Integer> nodeIds = new ArrayList<>();
             for (int index = 0; index < ReplicaPlanner.REPLICA_COUNT; index++) {
                 selector.selectNode(nodeIds, id -> placement.computeCost(id, nodeIds, partitionCount))
@@ -45,6 +49,17 @@ final class InitialPlacement {
             partitions.add(ReplicaPlanner.createPlacement(partition, nodeIds));
         }
         return partitions;
+    }
+
+    /** Returns a grid of the widest tiles, in which adjacent zones are on different nodes. */
+    static KdTree placeZones(List<Integer> coordinatorIds) {
+        ZoneDividers dividers = new ZoneDividers(List.of(), 0);
+        return KdTree.create(face -> dividers.limitAngle(face, new Samples(List.of())))
+                .replaceLeaves(leaf -> {
+                    Tile tile = leaf.tile();
+                    int index = (int) ((tile.minU() + 2 * tile.minV()) / ZoneDividers.MAX_TILE_SIDE) + tile.face();
+                    return new Leaf(tile, List.of(coordinatorIds.get(Math.floorMod(index, coordinatorIds.size()))));
+                });
     }
 
     /** Counts the partitions that {@code nodeId} shares with {@code keptIds}, and more than all for a peer too many. */

@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.server.control.plan;
 
 import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
@@ -14,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** What the control leader knows at one instant of its monotonic clock. Only live nodes' reports count. */
@@ -165,6 +168,11 @@ public final class Observation {
             }
         }
         return Optional.of(new Samples(samples));
+    }
+
+    /** Returns the tiles of {@code zones} in which a partition has sampled a truck. */
+    public Set<Tile> findOccupiedTiles(KdTree zones) {
+        return sampleTrucks(0).orElseThrow().sumWeightsByLeaf(zones).keySet();
     }
 
     /** Returns whether {@code member} may be given new work of {@code role}. */

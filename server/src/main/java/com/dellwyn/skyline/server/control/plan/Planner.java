@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.control.plan;
 
+import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
@@ -41,6 +42,9 @@ public final class Planner {
     private final ControlPolicy policy;
     private final History history = new History();
     private final SlowNodes slowNodes = new SlowNodes(history);
+    private final OverloadTracker overloads = new OverloadTracker(history);
+    private final ZoneWork zoneWork = new ZoneWork();
+    private final LoadedZones loadedZones = new LoadedZones();
 
     public Planner(ControlPolicy policy) {
         this.policy = policy;
@@ -49,9 +53,9 @@ public final class Planner {
     /** Returns version 1, or empty while {@code reporters}, sorted by id, lack a partition or a coordinator role. */
     public static Optional<ClusterState> createInitialState(
             String clusterId, List<Member> reporters, List<Integer> founderIds, int partitionCount) {
-        List<Member> members = new RolePlanner(
-                        reporters, founderIds, _ -> false, new ReplicaCapacity(List.of(), List.of()))
-                .planRoles(false, partitionCount, 0);
+        List<Member> members = LanePlanner.assignLanes(
+                new RolePlanner(reporters, founderIds, _ -> false, new ReplicaCapacity(List.of(), List.of()))
+                        .planRoles(false, partitionCount, 0, 1));
         List<Integer> coordinatorIds = members.stream()
                 .filter(member -> Observation.isAssignable(member, Roles.COORDINATOR))
                 .map(Member::getNodeId)
@@ -71,8 +75,7 @@ public final class Planner {
                 .setDivided(members.size() > RolePlanner.MAX_UNDIVIDED_NODE_COUNT)
                 .setControlGroup(ReplicaPlanner.createPlacement(ReplicaHost.CONTROL_GROUP_ID, founderIds))
                 .addAllPartitions(InitialPlacement.placePartitions(members, partitionCount))
-                .addAllRegions(DefaultMaps.createRegionMap(partitionCount).encode())
-                .addAllZones(DefaultMaps.createZoneMap(coordinatorIds).encode())
+                .addAllZones(InitialPlacement.placeZones(coordinatorIds).encode())
                 .build());
     }
 
@@ -97,6 +100,7 @@ public final class Planner {
 
     public Decision planNextState(ClusterState current, Observation observation) {
         history.advanceTo(observation.getNowMs());
+        overloads.recordReports(observation);
         List<Member> members =
                 slowNodes.markSlowNodes(current.getMembersList(), planMembers(current, observation), observation);
         ClusterState next = current.toBuilder()
@@ -111,13 +115,14 @@ public final class Planner {
                 .allMatch(member -> member.getDown()
                         || observation.findReport(member.getNodeId()).isPresent())) {
             Optional<Samples> trucks = observation.sampleTrucks(current.getPartitionsCount());
-            next = planRoles(next, observation);
+            next = planRoles(next, observation, trucks);
             MovePacer pacer = new MovePacer(observation, history);
-            next = new ZonePlanner(planGroups(next, observation), observation, policy, history, pacer)
+            next = new ZonePlanner(
+                            planGroups(next, observation), observation, policy, history, pacer, overloads, zoneWork)
                     .planZones(trucks);
-            next = LoadedZones.recordZones(next, observation);
+            next = loadedZones.planZones(next, observation, trucks);
             if (trucks.isPresent()) {
-                next = planRegions(next, trucks.get());
+                next = RegionPlanner.planRegions(next, trucks.get(), policy.getRegionSkewLimit(), history);
             }
             next = endInitializationIfDue(next);
             transfers = new LeaderBalancer(observation, history, pacer).planTransfers(next);
@@ -170,6 +175,9 @@ public final class Planner {
                     !hasSameAddress || report.getIdentity().getKnownProcessId() == known.getProcessId()
                             ? report.getProcessId()
                             : known.getProcessId());
+            if (known.hasLane()) {
+                next.setLane(known.getLane());
+            }
             next.setSlow(known.getSlow() && !hasRestarted);
             next.setDraining(state.getDrainedProcessIdsList().contains(report.getProcessId())
                     || (known.getDraining() && (!hasRestarted || busyIds.contains(reported.getNodeId()))));
@@ -204,18 +212,22 @@ public final class Planner {
         return supersedesProcess;
     }
 
-    private ClusterState planRoles(ClusterState state, Observation observation) {
-        List<Integer> ownerIds = KdTree.decode(state.getZonesList()).getLeaves().stream()
-                .filter(leaf -> ZoneKeys.isInUs(leaf.tile()))
-                .flatMap(leaf -> leaf.values().stream())
-                .toList();
+    private ClusterState planRoles(ClusterState state, Observation observation, Optional<Samples> trucks) {
+        KdTree zones = KdTree.decode(state.getZonesList());
+        Set<Tile> usedTiles = new HashSet<>(
+                trucks.map(samples -> samples.sumWeightsByLeaf(zones).keySet()).orElse(Set.of()));
+        state.getLoadedZonesList().forEach(zone -> usedTiles.add(ZoneKeys.getTile(zone)));
+        int shardCount = zones.getLeaves().stream()
+                .filter(leaf -> usedTiles.contains(leaf.tile()))
+                .mapToInt(leaf -> leaf.values().size())
+                .sum();
         RolePlanner planner = new RolePlanner(
                 state.getMembersList(),
                 state.getControlGroup().getTargetNodeIdsList(),
                 nodeId -> isGone(nodeId, observation),
                 new ReplicaCapacity(state.getPartitionsList(), observation.getLiveReports()));
-        planner.activateZoneOwners(Set.copyOf(ownerIds));
-        List<Member> members = planner.planRoles(state.getDivided(), state.getPartitionsCount(), ownerIds.size());
+        List<Member> members = LanePlanner.assignLanes(planner.planRoles(
+                state.getDivided(), state.getPartitionsCount(), shardCount, policy.getZoneReplicas()));
         return state.toBuilder()
                 .clearMembers()
                 .addAllMembers(members)
@@ -249,16 +261,6 @@ public final class Planner {
                         state.getVersion() + 1,
                         new ReplicaCapacity(groups, observation.getLiveReports()))
                 .planGroups(groups);
-    }
-
-    private ClusterState planRegions(ClusterState state, Samples trucks) {
-        KdTree regions = RegionPlanner.planRegions(
-                KdTree.decode(state.getRegionsList()),
-                state.getPartitionsCount(),
-                trucks,
-                policy.getRegionSkewLimit(),
-                history);
-        return state.toBuilder().clearRegions().addAllRegions(regions.encode()).build();
     }
 
     private boolean isGone(int nodeId, Observation observation) {

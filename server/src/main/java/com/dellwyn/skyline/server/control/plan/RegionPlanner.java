@@ -5,18 +5,23 @@ import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
 import com.dellwyn.skyline.server.cluster.KdTree.Node;
 import com.dellwyn.skyline.server.cluster.KdTree.Split;
+import com.dellwyn.skyline.server.proto.ClusterState;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Redraws the region map when one region holds far more than its share of the trucks. It counts trucks by position, not
- * by owner, so a redraw ends the condition at once, long before handoff has moved them.
+ * Draws the region map from the first trucks of a fleet, so that the others arrive in the right partition, and redraws it when
+ * one region holds far more than its share. It counts trucks by position, not by owner, so a redraw ends the condition at
+ * once, long before handoff has moved them. See journal/regions-from-the-data.md.
  */
 final class RegionPlanner {
-    /** A region with fewer trucks is never a bottleneck. */
-    private static final double MIN_OVERLOADED_TRUCK_COUNT = 10_000;
+    /** A region with fewer trucks is never a bottleneck, and a smaller fleet needs no map. */
+    static final double MIN_OVERLOADED_TRUCK_COUNT = 10_000;
+
+    /** A fleet that has grown by this factor since the last draw is being loaded, so each second's delay misplaces more trucks. */
+    private static final double LOADING_GROWTH_FACTOR = 2;
 
     private static final long OVERLOAD_DURATION_MS = 5000;
     private static final long REDRAW_INTERVAL_MS = 60_000;
@@ -26,23 +31,46 @@ final class RegionPlanner {
 
     private RegionPlanner() {}
 
-    static KdTree planRegions(KdTree regions, int partitionCount, Samples trucks, double skewLimit, History history) {
-        double share = trucks.sumWeights() / partitionCount;
-        double[] truckCounts = countTrucks(regions, partitionCount, trucks);
-        double maxTruckCount = Arrays.stream(truckCounts).max().orElseThrow();
-        double limit = Math.max(skewLimit * share, MIN_OVERLOADED_TRUCK_COUNT);
-        if (!history.hasPersisted(HISTORY_KEY, maxTruckCount > limit, OVERLOAD_DURATION_MS)
-                || history.hasActedWithin(HISTORY_KEY, REDRAW_INTERVAL_MS)) {
-            return regions;
+    static ClusterState planRegions(ClusterState state, Samples trucks, double skewLimit, History history) {
+        double truckCount = trucks.sumWeights();
+        int partitionCount = state.getPartitionsCount();
+        if (state.getRegionsCount() == 0) {
+            return truckCount < MIN_OVERLOADED_TRUCK_COUNT
+                    ? state
+                    : setMap(state, createMap(trucks, partitionCount), truckCount);
+        }
+        KdTree regions = KdTree.decode(state.getRegionsList());
+        double maxTruckCount = findMaxTruckCount(regions, partitionCount, trucks);
+        double limit = Math.max(skewLimit * truckCount / partitionCount, MIN_OVERLOADED_TRUCK_COUNT);
+        boolean isLoading = truckCount >= LOADING_GROWTH_FACTOR * state.getRegionTruckCount();
+        if (!history.hasPersisted(HISTORY_KEY, maxTruckCount > limit, isLoading ? 0 : OVERLOAD_DURATION_MS)
+                || (!isLoading && history.hasActedWithin(HISTORY_KEY, REDRAW_INTERVAL_MS))) {
+            return state;
         }
         history.recordAction(HISTORY_KEY);
+        return setMap(state, redrawMap(regions, partitionCount, trucks, limit, maxTruckCount), truckCount);
+    }
+
+    private static ClusterState setMap(ClusterState state, KdTree regions, double truckCount) {
+        return state.toBuilder()
+                .clearRegions()
+                .addAllRegions(regions.encode())
+                .setRegionTruckCount((long) truckCount)
+                .build();
+    }
+
+    private static double findMaxTruckCount(KdTree regions, int partitionCount, Samples trucks) {
+        return Arrays.stream(countTrucks(regions, partitionCount, trucks)).max().orElseThrow();
+    }
+
+    /** Returns {@code regions} if no other map is much better. */
+    private static KdTree redrawMap(
+            KdTree regions, int partitionCount, Samples trucks, double limit, double maxTruckCount) {
+        double share = trucks.sumWeights() / partitionCount;
         KdTree localRedraw = KdTree.create(
                 tile -> redrawSubtree(regions.faces().get(tile.face()), trucks.selectFace(tile.face()), limit, share));
         for (KdTree candidate : List.of(localRedraw, createMap(trucks, partitionCount))) {
-            double candidateMax = Arrays.stream(countTrucks(candidate, partitionCount, trucks))
-                    .max()
-                    .orElseThrow();
-            if (candidateMax <= MIN_IMPROVEMENT * maxTruckCount) {
+            if (findMaxTruckCount(candidate, partitionCount, trucks) <= MIN_IMPROVEMENT * maxTruckCount) {
                 return candidate;
             }
         }

@@ -69,6 +69,7 @@ final class ReplicaPlanner {
     List<GroupPlacement> planGroups(List<GroupPlacement> currentGroups) {
         List<GroupPlacement> groups = new ArrayList<>(currentGroups);
         groups.replaceAll(this::applyLeaderReport);
+        selector.setGroupCount(groups.size());
         for (GroupPlacement group : groups) {
             group.getTargetNodeIdsList().forEach(nodeId -> selector.adjustReplicaCount(nodeId, 1));
             if (isMoving(group) && hasLeader(group)) {
@@ -220,10 +221,16 @@ final class ReplicaPlanner {
 
     private boolean isBetterHost(GroupPlacement group, int nodeId, int sourceId, List<Integer> keptIds) {
         long siteGain = selector.countInSameSite(sourceId, keptIds) - selector.countInSameSite(nodeId, keptIds);
-        return siteGain > 0
-                || (siteGain == 0
-                        && (selector.getReplicaCount(sourceId) - selector.getReplicaCount(nodeId) >= 2
-                                || capacity.isOverfilledBy(sourceId, group)));
+        if (siteGain != 0) {
+            return siteGain > 0;
+        }
+        long laneGain = role.equals(Roles.PARTITION)
+                ? selector.countInSameLane(sourceId, keptIds) - selector.countInSameLane(nodeId, keptIds)
+                : 0;
+        return (laneGain > 0 && selector.isBelowShare(nodeId))
+                || ((laneGain == 0 || selector.isAboveShare(sourceId))
+                        && selector.getReplicaCount(sourceId) - selector.getReplicaCount(nodeId) >= 2)
+                || capacity.isOverfilledBy(sourceId, group);
     }
 
     private GroupPlacement startMove(GroupPlacement group, List<Integer> keptIds, int addedId) {

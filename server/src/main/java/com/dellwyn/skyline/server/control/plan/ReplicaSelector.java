@@ -1,9 +1,11 @@
 package com.dellwyn.skyline.server.control.plan;
 
+import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.proto.Member;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -14,35 +16,70 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
-/** Selects the node for a group's next replica: on another machine, then in its least used site, then least loaded. */
+/**
+ * Selects the node for a group's next replica: on another machine, then in its least used site, then in its least used lane,
+ * then least loaded. Where lanes differ in size, as with four nodes, no node exceeds its share for the sake of a lane.
+ */
 final class ReplicaSelector {
+    private record Domain(String site, int lane) {
+        Domain(Member member) {
+            this(member.getSite(), member.getLane());
+        }
+    }
+
     private final Map<Integer, Member> members = new HashMap<>();
     private final Map<Integer, Integer> replicaCounts = new HashMap<>();
     private final Comparator<Integer> byLoad =
             Comparator.comparingInt(this::getReplicaCount).thenComparing(Comparator.naturalOrder());
-    private final Map<String, NavigableSet<Integer>> assignableIdsBySite = new HashMap<>();
+    private final Map<Domain, NavigableSet<Integer>> assignableIdsByDomain = new LinkedHashMap<>();
+    private final int poolSize;
+    private int maxReplicaCount = Integer.MAX_VALUE;
 
     ReplicaSelector(Collection<Member> allMembers, String role) {
+        poolSize = (int) allMembers.stream()
+                .filter(member -> Roles.isActive(member, role) && !member.getDraining())
+                .count();
         for (Member member : allMembers) {
             members.put(member.getNodeId(), member);
             if (Observation.isAssignable(member, role)) {
-                assignableIdsBySite
-                        .computeIfAbsent(member.getSite(), _ -> new TreeSet<>(byLoad))
+                assignableIdsByDomain
+                        .computeIfAbsent(new Domain(member), _ -> new TreeSet<>(byLoad))
                         .add(member.getNodeId());
             }
         }
     }
 
+    /** Sets the number of groups, from which each node's share of the replicas follows. */
+    void setGroupCount(int groupCount) {
+        maxReplicaCount = Math.ceilDiv(ReplicaPlanner.REPLICA_COUNT * groupCount, Math.max(1, poolSize));
+    }
+
+    /** Returns whether {@code nodeId} has less than its share of the replicas. */
+    boolean isBelowShare(int nodeId) {
+        return getReplicaCount(nodeId) < maxReplicaCount;
+    }
+
+    boolean isAboveShare(int nodeId) {
+        return getReplicaCount(nodeId) > maxReplicaCount;
+    }
+
+    long countInSameLane(int nodeId, List<Integer> otherNodeIds) {
+        int lane = getMember(nodeId).getLane();
+        return otherNodeIds.stream()
+                .filter(id -> getMember(id).getLane() == lane)
+                .count();
+    }
+
     /** Returns the best node that {@code hasMemory} to join {@code keptNodeIds}, or empty if there is none. */
     Optional<Integer> selectNodeWithMemory(List<Integer> keptNodeIds, Predicate<Integer> hasMemory) {
-        return streamCandidatesBySite(keptNodeIds)
+        return streamCandidatesByDomain(keptNodeIds)
                 .flatMap(nodeIds -> nodeIds.filter(hasMemory).findFirst().stream())
                 .min(createOrder(keptNodeIds, _ -> 0));
     }
 
     /** For an empty group. Ties go to the least {@code cost}, which takes a pass over all nodes. */
     Optional<Integer> selectNode(List<Integer> keptNodeIds, ToIntFunction<Integer> cost) {
-        return streamCandidatesBySite(keptNodeIds).flatMap(nodeIds -> nodeIds).min(createOrder(keptNodeIds, cost));
+        return streamCandidatesByDomain(keptNodeIds).flatMap(nodeIds -> nodeIds).min(createOrder(keptNodeIds, cost));
     }
 
     long countInSameSite(int nodeId, List<Integer> otherNodeIds) {
@@ -62,12 +99,12 @@ final class ReplicaSelector {
     }
 
     void adjustReplicaCount(int nodeId, int difference) {
-        NavigableSet<Integer> siteIds =
-                assignableIdsBySite.getOrDefault(getMember(nodeId).getSite(), new TreeSet<>());
-        boolean isAssignable = siteIds.remove(nodeId);
+        NavigableSet<Integer> domainIds =
+                assignableIdsByDomain.getOrDefault(new Domain(getMember(nodeId)), new TreeSet<>());
+        boolean isAssignable = domainIds.remove(nodeId);
         replicaCounts.merge(nodeId, difference, Integer::sum);
         if (isAssignable) {
-            siteIds.add(nodeId);
+            domainIds.add(nodeId);
         }
     }
 
@@ -75,14 +112,16 @@ final class ReplicaSelector {
         return Objects.requireNonNull(members.get(nodeId), "a node that hosts a replica stays a member");
     }
 
-    /** Returns each site's nodes on other machines than {@code keptNodeIds}, the least loaded first. */
-    private Stream<Stream<Integer>> streamCandidatesBySite(List<Integer> keptNodeIds) {
-        return assignableIdsBySite.values().stream()
+    /** Returns the nodes of each site and lane that are on other machines than {@code keptNodeIds}, the least loaded first. */
+    private Stream<Stream<Integer>> streamCandidatesByDomain(List<Integer> keptNodeIds) {
+        return assignableIdsByDomain.values().stream()
                 .map(nodeIds -> nodeIds.stream().filter(id -> !sharesMachine(id, keptNodeIds)));
     }
 
     private Comparator<Integer> createOrder(List<Integer> keptNodeIds, ToIntFunction<Integer> cost) {
         return Comparator.<Integer>comparingLong(id -> countInSameSite(id, keptNodeIds))
+                .thenComparing(id -> !isBelowShare(id))
+                .thenComparingLong(id -> countInSameLane(id, keptNodeIds))
                 .thenComparingInt(this::getReplicaCount)
                 .thenComparingInt(cost)
                 .thenComparing(Comparator.naturalOrder());

@@ -70,15 +70,8 @@ final class RolePlanner {
                         && !planner.isReserved(member));
     }
 
-    /** Adds each of {@code ownerIds} that is in no pool, and so has taken a zone over as a fallback, to the coordinators. */
-    void activateZoneOwners(Set<Integer> ownerIds) {
-        members.replaceAll(member -> ownerIds.contains(member.getNodeId()) && countActiveRoles(member) == 0
-                ? activateRole(member, Roles.COORDINATOR)
-                : member);
-    }
-
     /** Returns the members with their idle roles. {@code wasDivided} is whether the last round has formed pools. */
-    List<Member> planRoles(boolean wasDivided, int partitionCount, long zoneCount) {
+    List<Member> planRoles(boolean wasDivided, int partitionCount, long zoneCount, int zoneReplicaCount) {
         if (members.size() <= MAX_UNDIVIDED_NODE_COUNT) {
             members.replaceAll(member -> member.toBuilder().clearIdleRoles().build());
             return members;
@@ -105,6 +98,8 @@ final class RolePlanner {
         fillPool(Roles.COORDINATOR, (int) (supplyRatio * demands[1]));
         fillPool(Roles.GATEWAY, gatewayCoreCount);
         fillPool(Roles.COORDINATOR, (int) coordinatorCoreCount);
+        // Second evaluators get only the nodes that remain.
+        fillPool(Roles.COORDINATOR, (int) (zoneReplicaCount * demands[1]));
         addPartitionMemory();
         return members;
     }

@@ -2,10 +2,13 @@ package com.dellwyn.skyline.server.control.plan;
 
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.KdTree.Divider;
 import com.dellwyn.skyline.server.proto.KdEntry.Axis;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -35,6 +38,13 @@ record Samples(List<Sample> samples) {
 
     double sumWeights() {
         return samples.stream().mapToDouble(Sample::weight).sum();
+    }
+
+    /** Leaves without a sample are absent. */
+    Map<Tile, Double> sumWeightsByLeaf(KdTree tree) {
+        Map<Tile, Double> weights = new HashMap<>();
+        samples.forEach(sample -> weights.merge(tree.findLeaf(sample.point()).tile(), sample.weight(), Double::sum));
+        return weights;
     }
 
     Samples filter(Predicate<FacePoint> predicate) {
@@ -138,11 +148,11 @@ record Samples(List<Sample> samples) {
         return Divider.getCoordinate(sortedAxis, samples.getLast().point());
     }
 
-    private static double getMin(Tile tile, Axis axis) {
+    static double getMin(Tile tile, Axis axis) {
         return axis == Axis.AXIS_U ? tile.minU() : tile.minV();
     }
 
-    private static double getSide(Tile tile, Axis axis) {
+    static double getSide(Tile tile, Axis axis) {
         return (axis == Axis.AXIS_U ? tile.maxU() : tile.maxV()) - getMin(tile, axis);
     }
 }

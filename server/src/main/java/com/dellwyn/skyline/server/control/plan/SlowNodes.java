@@ -183,7 +183,7 @@ final class SlowNodes {
     /** Returns whether most of the node's partitions, or of its zones in use, wait for CPU time. */
     private static boolean isStarved(NodeReport report) {
         List<ZoneLoad> usedZones = report.getZoneLoadsList().stream()
-                .filter(load -> load.getQueryCount() > 0)
+                .filter(load -> ZoneActivity.countQueries(load) > 0)
                 .toList();
         return matchesMost(report.getPartitionLoadsList(), PartitionLoad::getStarved)
                 || matchesMost(usedZones, load -> load.getLagging() && load.getUtilization() < MAX_STARVED_UTILIZATION);

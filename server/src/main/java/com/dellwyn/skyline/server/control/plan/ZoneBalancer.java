@@ -1,173 +1,147 @@
 package com.dellwyn.skyline.server.control.plan;
 
 import com.dellwyn.skyline.engine.geometry.Tile;
-import com.dellwyn.skyline.server.cluster.KdTree;
-import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
-import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.control.plan.ShardTable.Shard;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.BiPredicate;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
-/** One round of spreading the shards of a zone map over the coordinators, with as few moves as possible. */
+/** One round of placing the evaluators of the planned zone map, with as few moves as possible. */
 final class ZoneBalancer {
-    private record Shard(Tile tile, int index, double weight, boolean isWarm) {}
-
-    /** The weight of a zone without trucks, in units of the zone truck limit. */
-    private static final double US_BASE_WEIGHT = 0.25;
-
-    private static final double OUTER_BASE_WEIGHT = 0.001;
+    private record Move(Shard shard, int sourceId, int targetId) {}
 
     /** A move needs a difference in load of this many times the shard's weight. Above 1, no move undoes another. */
     private static final double COLD_MOVE_FACTOR = 1.4;
 
     private static final double WARM_MOVE_FACTOR = 1.9;
 
-    private final KdTree zones;
+    private final ShardTable table;
+    private final Coordinators coordinators;
     private final ZoneActivity activity;
-    private final List<Shard> shards = new ArrayList<>();
-    private final Map<Tile, List<Integer>> ownerIdsByTile = new HashMap<>();
 
-    /** Has an entry for each assignable coordinator. */
-    private final Map<Integer, Double> loads = new TreeMap<>();
+    /** The shards that may still change in this round, the heaviest first. */
+    private final List<Shard> shards;
 
-    ZoneBalancer(KdTree zones, List<Integer> assignableIds, Samples trucks, int zoneTruckLimit, ZoneActivity activity) {
-        this.zones = zones;
+    ZoneBalancer(ShardTable table, Coordinators coordinators, ZoneActivity activity, Predicate<Tile> isEditable) {
+        this.table = table;
+        this.coordinators = coordinators;
         this.activity = activity;
-        assignableIds.forEach(nodeId -> loads.put(nodeId, 0.0));
-        Map<Tile, Double> truckCounts = new HashMap<>();
-        trucks.samples()
-                .forEach(sample ->
-                        truckCounts.merge(zones.findLeaf(sample.point()).tile(), sample.weight(), Double::sum));
-        for (Leaf leaf : zones.getLeaves()) {
-            Tile tile = leaf.tile();
-            double weight = (ZoneKeys.isInUs(tile) ? US_BASE_WEIGHT : OUTER_BASE_WEIGHT)
-                    + truckCounts.getOrDefault(tile, 0.0) / zoneTruckLimit;
-            ownerIdsByTile.put(tile, new ArrayList<>(leaf.values()));
-            for (int index = 0; index < leaf.values().size(); index++) {
-                int shardIndex = index;
-                boolean isWarm = activity.getLoads(tile).stream()
-                        .anyMatch(load -> load.getZone().getShard() == shardIndex);
-                shards.add(new Shard(tile, index, weight, isWarm));
-                adjustLoad(leaf.values().get(index), weight);
+        shards = new ArrayList<>(table.listShards().stream()
+                .filter(shard -> isEditable.test(shard.getTile()))
+                .toList());
+    }
+
+    /** Places the shards that a resize has created, with up to {@code replicaCount} evaluators. */
+    void placeNewShards(int replicaCount) {
+        List<Shard> newShards =
+                shards.stream().filter(shard -> shard.evaluatorIds().isEmpty()).toList();
+        for (Shard shard : newShards) {
+            table.addEvaluator(shard, selectRequiredNode(shard).orElseThrow());
+            if (replicaCount > 1) {
+                table.selectNode(
+                                shard,
+                                shard.evaluatorIds(),
+                                nodeId -> coordinators.hasHeadroom(nodeId, shard.cores())
+                                        && (!shard.isWarm() || coordinators.canLoadZone(nodeId)))
+                        .ifPresent(nodeId -> table.addEvaluator(shard, nodeId));
+            }
+        }
+        shards.removeIf(shard -> shard.isWarm() && newShards.contains(shard));
+    }
+
+    /** Moves the evaluators whose nodes are not assignable. One that has a twin is dropped if no node has the resources. */
+    void evacuateEvaluators() {
+        for (Shard shard : List.copyOf(shards)) {
+            for (int nodeId : List.copyOf(shard.evaluatorIds()).reversed()) {
+                List<Integer> keptIds = shard.listOtherIds(nodeId);
+                boolean isRequired = keptIds.isEmpty()
+                        || (shard.evaluatorIds().getFirst() == nodeId
+                                && !coordinators.isAssignable(keptIds.getFirst()));
+                if (coordinators.isAssignable(nodeId) || (!isRequired && coordinators.isBrieflyAbsent(nodeId))) {
+                    continue;
+                }
+                Optional<Integer> targetId = isRequired
+                        ? selectRequiredNode(shard)
+                        : table.selectNode(shard, keptIds, id -> coordinators.hasHeadroom(id, shard.cores()));
+                if (targetId.isPresent()) {
+                    table.moveEvaluator(shard, nodeId, targetId.get());
+                } else if (!shard.isWarm() || activity.canServe(shard.zone(), keptIds.getFirst())) {
+                    table.removeEvaluator(shard, nodeId);
+                }
+                shards.remove(shard);
             }
         }
     }
 
-    /** Moves every shard whose coordinator is not assignable, if possible to a node that {@code hasMemory}. */
-    void evacuateShards(IntPredicate hasMemory) {
-        for (Shard shard : shards) {
-            if (!loads.containsKey(getOwnerId(shard))) {
-                moveShard(
-                        shard,
-                        findLeastLoadedId(hasMemory)
-                                .or(() -> findLeastLoadedId(_ -> true))
-                                .orElseThrow());
+    /** The lightest shards move first, because they are the likeliest to fit. */
+    void moveShardsWithoutMemory() {
+        for (Shard shard : List.copyOf(shards).reversed()) {
+            int sourceId = shard.evaluatorIds().getFirst();
+            if (coordinators.lacksMemory(sourceId)
+                    && activity.getLoads(shard.zone()).stream().anyMatch(ZoneLoad::getLacksMemory)) {
+                findMove(shard, sourceId).ifPresent(this::tryMove);
             }
         }
     }
 
-    /**
-     * Only a node that {@code hasMemory} gets shards. It gets one warm shard at most, and only if it {@code acceptsWarmShard}.
-     * Shards that do not fit on a node that {@code lacksMemory} move first, whatever the loads. A new part of a warm zone counts
-     * as cold but must load too, so a node also gets a shard only if it {@code acceptsTile}.
-     */
-    void balanceShards(
-            IntPredicate hasMemory,
-            IntPredicate acceptsWarmShard,
-            BiPredicate<Integer, Tile> acceptsTile,
-            IntPredicate lacksMemory) {
-        if (findLeastLoadedId(hasMemory).isEmpty()) {
-            return;
-        }
-        Set<Integer> warmTargetIds = moveShardsWithoutMemory(lacksMemory, hasMemory.and(acceptsWarmShard));
-        while (true) {
-            int targetId = findLeastLoadedId(hasMemory).orElseThrow();
-            boolean allowsWarm = acceptsWarmShard.test(targetId) && !warmTargetIds.contains(targetId);
-            Optional<Shard> next = shards.stream()
-                    .filter(shard -> (allowsWarm || !shard.isWarm()) && isWorthMoving(shard, targetId))
-                    .filter(shard -> acceptsTile.test(targetId, shard.tile()))
-                    .max(Comparator.comparing((Shard shard) -> !shard.isWarm())
-                            .thenComparingDouble(shard -> getLoad(getOwnerId(shard)))
-                            .thenComparingDouble(Shard::weight));
-            if (next.isEmpty()
-                    || (next.get().isWarm()
-                            && !activity.tryReserveChange(next.get().tile()))) {
-                return;
-            }
-            if (next.get().isWarm()) {
-                warmTargetIds.add(targetId);
-            }
-            moveShard(next.get(), targetId);
-        }
+    /** Cold shards move first. Light ones stay, because sampling noise in the loads exceeds their weight. */
+    void balanceEvaluators() {
+        shards.removeIf(shard -> shard.weight() < ShardTable.BASE_WEIGHT && !isInOneLane(shard));
+        Optional<Move> move;
+        do {
+            move = shards.stream()
+                    .flatMap(shard -> shard.evaluatorIds().reversed().stream()
+                            .filter(coordinators::isAssignable)
+                            .flatMap(sourceId -> findMove(shard, sourceId).stream()))
+                    .filter(this::isWorthwhile)
+                    .max(Comparator.comparing((Move next) -> !next.shard().isWarm())
+                            .thenComparingDouble(next -> table.computeLoad(next.sourceId(), 0)));
+        } while (move.isPresent() && tryMove(move.get()));
     }
 
-    KdTree buildMap() {
-        return zones.replaceLeaves(leaf -> new Leaf(leaf.tile(), List.copyOf(getOwnerIds(leaf.tile()))));
+    private Optional<Integer> selectRequiredNode(Shard shard) {
+        return table.selectNode(shard, List.of(), nodeId -> !shard.isWarm() || coordinators.canLoadZone(nodeId))
+                .or(() -> table.selectNode(shard, List.of(), coordinators::hasMemoryForSuccessors))
+                .or(() -> table.selectNode(shard, List.of(), _ -> true));
     }
 
-    /** Returns the nodes that have got a shard. The lightest shards move first, because they are the likeliest to fit. */
-    private Set<Integer> moveShardsWithoutMemory(IntPredicate isSource, IntPredicate isTarget) {
-        List<Shard> refusedShards = shards.stream()
-                .filter(shard -> isSource.test(getOwnerId(shard))
-                        && activity.getLoads(shard.tile()).stream()
-                                .anyMatch(load ->
-                                        load.getLacksMemory() && load.getZone().getShard() == shard.index()))
-                .sorted(Comparator.comparingDouble(Shard::weight))
-                .toList();
-        Set<Integer> targetIds = new HashSet<>();
-        for (Shard shard : refusedShards) {
-            Optional<Integer> targetId =
-                    findLeastLoadedId(nodeId -> isTarget.test(nodeId) && !targetIds.contains(nodeId));
-            if (targetId.isEmpty() || !activity.tryReserveChange(shard.tile())) {
-                break;
-            }
-            targetIds.add(targetId.get());
-            moveShard(shard, targetId.get());
+    private Optional<Move> findMove(Shard shard, int sourceId) {
+        return table.selectNode(
+                        shard, shard.listOtherIds(sourceId), nodeId -> coordinators.hasHeadroom(nodeId, shard.cores()))
+                .filter(nodeId -> !shard.isWarm() || coordinators.acceptsOptionalZone(nodeId, shard.cores()))
+                .map(targetId -> new Move(shard, sourceId, targetId));
+    }
+
+    private boolean isWorthwhile(Move move) {
+        Shard shard = move.shard();
+        boolean willBeInOneLane = table.sharesLane(move.targetId(), shard.listOtherIds(move.sourceId()));
+        if (willBeInOneLane != isInOneLane(shard)) {
+            return !willBeInOneLane;
         }
-        return targetIds;
-    }
-
-    /** Light shards stay, because sampling noise in the loads exceeds their weight. */
-    private boolean isWorthMoving(Shard shard, int targetId) {
         double factor = shard.isWarm() ? WARM_MOVE_FACTOR : COLD_MOVE_FACTOR;
-        return shard.weight() >= US_BASE_WEIGHT
-                && getLoad(getOwnerId(shard)) - getLoad(targetId) >= factor * shard.weight();
+        return shard.weight() >= ShardTable.BASE_WEIGHT
+                && table.computeLoad(move.sourceId(), 0) >= table.computeLoad(move.targetId(), factor * shard.weight());
     }
 
-    private void moveShard(Shard shard, int targetId) {
-        adjustLoad(getOwnerId(shard), -shard.weight());
-        adjustLoad(targetId, shard.weight());
-        getOwnerIds(shard.tile()).set(shard.index(), targetId);
+    private boolean isInOneLane(Shard shard) {
+        int firstId = shard.evaluatorIds().getFirst();
+        return table.sharesLane(firstId, shard.listOtherIds(firstId));
     }
 
-    private Optional<Integer> findLeastLoadedId(IntPredicate isEligible) {
-        return loads.entrySet().stream()
-                .filter(entry -> isEligible.test(entry.getKey()))
-                .min(Map.Entry.comparingByValue())
-                .map(Map.Entry::getKey);
-    }
-
-    private List<Integer> getOwnerIds(Tile tile) {
-        return ownerIdsByTile.getOrDefault(tile, List.of());
-    }
-
-    private int getOwnerId(Shard shard) {
-        return getOwnerIds(shard.tile()).get(shard.index());
-    }
-
-    private double getLoad(int nodeId) {
-        return loads.getOrDefault(nodeId, 0.0);
-    }
-
-    private void adjustLoad(int nodeId, double difference) {
-        loads.computeIfPresent(nodeId, (_, load) -> load + difference);
+    @CanIgnoreReturnValue
+    private boolean tryMove(Move move) {
+        if (move.shard().isWarm()) {
+            if (!activity.tryReserveChange(move.shard().getTile())) {
+                return false;
+            }
+            coordinators.recordLoading(move.targetId());
+        }
+        table.moveEvaluator(move.shard(), move.sourceId(), move.targetId());
+        shards.remove(move.shard());
+        return true;
     }
 }

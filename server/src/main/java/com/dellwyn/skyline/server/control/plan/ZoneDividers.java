@@ -6,16 +6,27 @@ import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
 import com.dellwyn.skyline.server.cluster.KdTree.Node;
 import com.dellwyn.skyline.server.cluster.KdTree.Split;
 import com.dellwyn.skyline.server.proto.KdEntry.Axis;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Draws the dividers of the zone map around the {@link TruckSite}s. */
+/** Draws the dividers of the zone map around the {@link TruckSite}s. New zones have no evaluators yet. */
 final class ZoneDividers {
     // Of a site's margin: a new divider keeps the first, and an existing one the second, so sampling noise moves none.
     private static final double NEW_MARGIN_SHARE = 0.9;
     private static final double KEPT_MARGIN_SHARE = 0.7;
+
+    /** At most 3,200 km. The bounds of a wider tile prune little, and every far truck becomes its candidate. */
+    static final double MAX_TILE_SIDE = 0.5;
+
+    /** An existing zone may be this much wider, as after a shift of its divider. */
+    private static final double KEPT_SIDE_FACTOR = 1.2;
+
+    /** A tile is trimmed to its trucks and this margin, about 400 km, in which most of their pickups lie too. */
+    private static final double TRIM_MARGIN = 0.06;
 
     /** A side of a site, and the weight beyond it. */
     private record Separation(Divider divider, double weight) {}
@@ -30,24 +41,28 @@ final class ZoneDividers {
         this.sites = sites;
     }
 
-    /** Divides {@code tile} into {@code zoneCount} leaves of about equal weight, as far as the sites allow, all with {@code ownerId}. */
-    Node divideTile(Tile tile, Samples trucks, int zoneCount, int ownerId) {
+    /** Divides {@code tile} into {@code zoneCount} leaves of about equal weight, as far as the sites allow. */
+    Node divideTile(Tile tile, Samples trucks, int zoneCount) {
         Divider divider = zoneCount < 2
                 ? null
-                : findDivider(tile, trucks, Math.floor(zoneCount / 2.0) / zoneCount)
+                : findMargin(tile, trucks, Axis.AXIS_U)
+                        .or(() -> findMargin(tile, trucks, Axis.AXIS_V))
+                        .or(() -> findDivider(tile, trucks, Math.floor(zoneCount / 2.0) / zoneCount))
                         .orElse(null);
         if (divider == null) {
-            return isolateSites(tile, trucks, ownerId);
+            return isolateSites(tile, trucks);
         }
-        int lowCount = Math.clamp(Math.round(zoneCount * trucks.measureLowShare(divider)), 1, zoneCount - 1);
+        double lowShare = trucks.measureLowShare(divider);
+        int minCount = lowShare == 0 || lowShare == 1 ? 0 : 1;
+        int lowCount = Math.clamp(Math.round(zoneCount * lowShare), minCount, zoneCount - minCount);
         return divider.splitTile(
                 tile,
-                low -> divideTile(low, trucks.selectLow(divider), lowCount, ownerId),
-                high -> divideTile(high, trucks.selectHigh(divider), zoneCount - lowCount, ownerId));
+                low -> divideTile(low, trucks.selectLow(divider), lowCount),
+                high -> divideTile(high, trucks.selectHigh(divider), zoneCount - lowCount));
     }
 
     /** Separates the sites in {@code tile} from their surroundings, whose queries cost several times more among dense trucks. */
-    Node isolateSites(Tile tile, Samples trucks, int ownerId) {
+    Node isolateSites(Tile tile, Samples trucks) {
         return sites.stream()
                 .filter(site -> site.isDistinct() && tile.contains(site.centre()))
                 .flatMap(site -> Stream.of(Axis.AXIS_U, Axis.AXIS_V)
@@ -63,9 +78,52 @@ final class ZoneDividers {
                 .map(Separation::divider)
                 .<Node>map(divider -> divider.splitTile(
                         tile,
-                        low -> isolateSites(low, trucks.selectLow(divider), ownerId),
-                        high -> isolateSites(high, trucks.selectHigh(divider), ownerId)))
-                .orElseGet(() -> new Leaf(tile, List.of(ownerId)));
+                        low -> isolateSites(low, trucks.selectLow(divider)),
+                        high -> isolateSites(high, trucks.selectHigh(divider))))
+                .orElseGet(() -> limitAngle(tile, trucks));
+    }
+
+    static Leaf createZone(Tile tile, int shardCount) {
+        return new Leaf(tile, Collections.nCopies(shardCount, Leaf.NO_NODE));
+    }
+
+    static boolean isTooWide(Tile tile) {
+        return measureLongerSide(tile) > KEPT_SIDE_FACTOR * MAX_TILE_SIDE;
+    }
+
+    /** Divides {@code tile} until no part is too wide, so that few parts have trucks: the empty ones are never loaded. */
+    Node limitAngle(Tile tile, Samples trucks) {
+        if (!isTooWide(tile)) {
+            return createZone(tile, 1);
+        }
+        Axis axis = Samples.getSide(tile, Axis.AXIS_U) == measureLongerSide(tile) ? Axis.AXIS_U : Axis.AXIS_V;
+        Divider divider = findMargin(tile, trucks, axis)
+                .orElse(new Divider(axis, Samples.getMin(tile, axis) + Samples.getSide(tile, axis) / 2));
+        return divider.splitTile(
+                tile,
+                low -> limitAngle(low, trucks.selectLow(divider)),
+                high -> limitAngle(high, trucks.selectHigh(divider)));
+    }
+
+    /** Returns a line across {@code axis} that cuts off the wider empty end of {@code tile}, if the tile is too wide along it. */
+    private static Optional<Divider> findMargin(Tile tile, Samples trucks, Axis axis) {
+        double side = Samples.getSide(tile, axis);
+        if (trucks.samples().isEmpty() || side <= KEPT_SIDE_FACTOR * MAX_TILE_SIDE) {
+            return Optional.empty();
+        }
+        DoubleSummaryStatistics extent = trucks.samples().stream()
+                .mapToDouble(sample -> Divider.getCoordinate(axis, sample.point()))
+                .summaryStatistics();
+        double lowGap = extent.getMin() - Samples.getMin(tile, axis);
+        double highGap = Samples.getMin(tile, axis) + side - extent.getMax();
+        return Math.max(lowGap, highGap) <= 2 * TRIM_MARGIN
+                ? Optional.empty()
+                : Optional.of(new Divider(
+                        axis, lowGap > highGap ? extent.getMin() - TRIM_MARGIN : extent.getMax() + TRIM_MARGIN));
+    }
+
+    private static double measureLongerSide(Tile tile) {
+        return Math.max(Samples.getSide(tile, Axis.AXIS_U), Samples.getSide(tile, Axis.AXIS_V));
     }
 
     /** Returns a line that separates the work of {@code samples} and crosses no site, if there is one. */
@@ -95,7 +153,8 @@ final class ZoneDividers {
     /** Returns {@code node} with its outer sides moved to those of {@code tile}. Leaves that lie outside it vanish. */
     private static Node fitNode(Node node, Tile tile) {
         return switch (node) {
-            case Leaf leaf -> new Leaf(tile, leaf.values());
+            case Leaf leaf ->
+                tile.equals(leaf.tile()) ? leaf : createZone(tile, leaf.values().size());
             case Split(Tile _, Divider divider, Node low, Node high)
             when Samples.isInside(divider, tile) ->
                 divider.splitTile(tile, part -> fitNode(low, part), part -> fitNode(high, part));

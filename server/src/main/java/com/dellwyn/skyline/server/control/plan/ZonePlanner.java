@@ -4,301 +4,160 @@ import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.ClusterView.ZoneRoute;
 import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
-import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
-import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
-import com.dellwyn.skyline.server.proto.ZoneLoad;
-import com.google.common.collect.Iterators;
-import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /**
- * One round of zone planning. The map changes in one of three ways: a failed coordinator's zones go at once to the
- * fallbacks that already serve them; a change of cold zones applies at once; any other change waits as the next map
- * until the successors of its warm zones are ready. Loading a successor takes seconds of CPU time, so a lagging node
- * gets one only from a node that is leaving. Zones that lack memory move to nodes that do not.
+ * One round of zone planning. Evaluators are dropped, reordered and restored in the current map. Every other change, be it a
+ * move, a drain, a split, a merge or sharding, is one step: it enters the planned map, its new evaluators load in the
+ * background, and it enters the current map once they are ready. Gateways then add shadows there, and promote them when they
+ * are level. A change of cold zones applies at once. See journal/lanes-and-evaluators.md.
  */
 final class ZonePlanner {
+    private record WarmingKey(ZoneAssignment successor) {}
+
     private static final long WARMING_TIMEOUT_MS = 120_000;
-
-    /** After a memory shortage, a node gets no successors of resized zones for this long, and evacuated ones only if no other node can. */
-    private static final long SHORTAGE_SUCCESSOR_COOLDOWN_MS = 60_000;
-
-    /** Balancing gives it no zone for this long, or it would return the zones that have just left. */
-    private static final long SHORTAGE_MOVE_COOLDOWN_MS = 10 * 60_000;
-
-    private static final double MIN_SMALL_NODES_PER_PARTITION = 2.2;
-    private static final double SMALL_NODE_ZONE_SHARE = 0.83;
-    private static final String WARMING_KEY = "warming";
 
     private final StateView view;
     private final Observation observation;
     private final ControlPolicy policy;
     private final History history;
-    private final MovePacer pacer;
-    private final MemoryShortages shortages;
-    private final List<Integer> assignableIds;
+    private final OverloadTracker overloads;
+    private final ZoneWork work;
+    private final Coordinators coordinators;
+    private final ZoneActivity activity;
 
-    ZonePlanner(ClusterState state, Observation observation, ControlPolicy policy, History history, MovePacer pacer) {
-        this.pacer = pacer;
+    ZonePlanner(
+            ClusterState state,
+            Observation observation,
+            ControlPolicy policy,
+            History history,
+            MovePacer pacer,
+            OverloadTracker overloads,
+            ZoneWork work) {
         this.view = new StateView(state);
         this.observation = observation;
-        this.policy = fitZoneSize(policy, state);
+        this.policy = policy;
         this.history = history;
-        this.shortages = new MemoryShortages(observation, history);
-        List<Member> coordinators = state.getMembersList().stream()
-                .filter(member -> Observation.isAssignable(member, Roles.COORDINATOR))
-                .toList();
-        boolean areAllSlow = coordinators.stream().allMatch(Member::getSlow);
-        this.assignableIds = coordinators.stream()
-                .filter(member -> areAllSlow || !member.getSlow())
-                .map(Member::getNodeId)
-                .toList();
+        this.overloads = overloads;
+        this.work = work;
+        coordinators = new Coordinators(view, observation, history, pacer, overloads);
+        activity = new ZoneActivity(view, observation);
     }
 
-    /**
-     * A one-core coordinator also spends a third of its busy time on its zone's messages, so where there are enough of them,
-     * zones are smaller. See journal/tick-schedule.md.
-     */
-    private static ControlPolicy fitZoneSize(ControlPolicy policy, ClusterState state) {
-        boolean hasManySmallNodes = state.getDivided()
-                && state.getMembersCount() >= MIN_SMALL_NODES_PER_PARTITION * state.getPartitionsCount()
-                && StateView.computeMedianCoreCount(state) == 1;
-        return hasManySmallNodes
-                ? policy.toBuilder()
-                        .setZoneTruckLimit((int) Math.ceil(SMALL_NODE_ZONE_SHARE * policy.getZoneTruckLimit()))
-                        .build()
-                : policy;
-    }
-
-    /**
-     * Raises the zone truck limit, to less than twice its value, so that a pool of one-core coordinators that cannot grow has
-     * equally many zones on each. A node with one zone more than the others would saturate first. See
-     * journal/tick-schedule.md.
-     */
-    private ControlPolicy fitZoneCount(Samples trucks) {
-        ClusterState state = view.getState();
-        if (!state.getDivided() || StateView.computeMedianCoreCount(state) != 1 || RolePlanner.hasSpare(state)) {
-            return policy;
-        }
-        long coordinatorCount = state.getMembersList().stream()
-                .filter(member -> Roles.isActive(member, Roles.COORDINATOR))
-                .count();
-        double limitPerNode = trucks.sumWeights() / (ZoneResizer.NEW_ZONE_SHARE_OF_LIMIT * coordinatorCount);
-        int zonesPerNode = (int) (limitPerNode / policy.getZoneTruckLimit());
-        return zonesPerNode == 0
-                ? policy
-                : policy.toBuilder()
-                        .setZoneTruckLimit((int) (limitPerNode / zonesPerNode) + 1)
-                        .build();
-    }
-
-    /** Without {@code trucks}, zones only leave the coordinators that cannot keep them. */
+    /** Without {@code trucks}, zones are neither resized nor balanced. */
     ClusterState planZones(Optional<Samples> trucks) {
-        ClusterState state = view.getState();
-        KdTree zones = view.getZoneMap();
-        if (assignableIds.isEmpty()) {
-            return activateMap(zones);
+        if (coordinators.getAssignableIds().isEmpty()) {
+            return buildState(view.getZoneMap(), List.of());
         }
-        KdTree repairedZones = zones.replaceLeaves(this::replaceFailedCoordinators);
-        if (!repairedZones.equals(zones)) {
-            return activateMap(repairedZones);
-        }
-        if (state.getNextZonesCount() > 0) {
-            return continueTransition();
-        }
-        ZoneActivity resizeActivity = createActivity();
-        Optional<KdTree> proposedZones = trucks.map(
-                        samples -> createResizer(resizeActivity, samples).resizeZones(zones))
-                .filter(resized -> !hasSuccessorWithoutMemory(resized, resizeActivity));
-        // A resize that lacks memory must not use up the changes that this round allows.
-        ZoneActivity activity = proposedZones.isPresent() ? resizeActivity : createActivity();
-        KdTree resizedZones = proposedZones
-                .flatMap(resized -> avoidLaggingNodes(resized, activity))
-                .orElse(zones);
-        ZoneBalancer balancer = new ZoneBalancer(
-                resizedZones,
-                assignableIds,
-                trucks.orElse(new Samples(List.of())),
-                policy.getZoneTruckLimit(),
-                activity);
-        balancer.evacuateShards(this::acceptsSuccessors);
+        work.recordLoads(view.getZoneMap(), activity, observation.getNowMs());
+        Map<Boolean, List<ZoneChange>> changesByReadiness = listStartedChanges().stream()
+                .filter(change -> !isAbandoned(change))
+                .collect(Collectors.partitioningBy(
+                        change -> change.listSuccessors(activity).stream().allMatch(activity::isReady)));
+        List<ZoneChange> pendingChanges = changesByReadiness.getOrDefault(false, List.of());
+        Predicate<Tile> isEditable = tile -> pendingChanges.stream()
+                .noneMatch(change -> ZoneKeys.overlaps(change.next().tile(), tile));
+        activity.limitWarmChanges(Math.max(2, coordinators.getAssignableIds().size()) - pendingChanges.size());
+        Samples samples = trucks.orElse(new Samples(List.of()));
+        ZoneSize size = ZoneSize.selectSize(policy, view.getState(), samples.sumWeights());
+
+        KdTree activated = ZoneChange.applyChanges(view.getZoneMap(), changesByReadiness.getOrDefault(true, List.of()));
+        KdTree current = planRedundancy(createTable(activated, activated, samples, size), isEditable);
+        KdTree next = ZoneChange.applyChanges(current, pendingChanges);
         if (trucks.isPresent()) {
-            boolean hasRecentFailure = observation.hasRecentFailure(state.getMembersList());
-            balancer.balanceShards(
-                    nodeId -> !shortages.hasOccurredWithin(nodeId, SHORTAGE_MOVE_COOLDOWN_MS),
-                    nodeId -> !hasRecentFailure
-                            && !isLagging(nodeId)
-                            && observation.mayTakeWork(nodeId)
-                            && pacer.hasCooledDown(nodeId),
-                    (nodeId, tile) -> !isLagging(nodeId)
-                            || findWarmSelectors(tile, activity).isEmpty(),
-                    shortages::isOngoing);
+            next = new ZoneResizer(policy, size, activity, coordinators, history, samples, isEditable)
+                    .resizeZones(next);
         }
-        return startTransition(balancer.buildMap(), activity);
-    }
-
-    private ZoneActivity createActivity() {
-        return new ZoneActivity(view, observation, Math.max(2, assignableIds.size()));
-    }
-
-    private ZoneResizer createResizer(ZoneActivity activity, Samples trucks) {
-        ControlPolicy fittedPolicy = fitZoneCount(trucks);
-        return new ZoneResizer(fittedPolicy, !fittedPolicy.equals(policy), activity, history, trucks);
-    }
-
-    /** Gives the warm successors that lagging nodes would inherit to other nodes. Returns empty if none may take one. */
-    private Optional<KdTree> avoidLaggingNodes(KdTree resizedZones, ZoneActivity activity) {
-        Set<Leaf> currentLeaves = Set.copyOf(view.getZoneMap().getLeaves());
-        Predicate<Leaf> isMisplaced = leaf -> !currentLeaves.contains(leaf)
-                && leaf.values().stream().anyMatch(this::isLagging)
-                && !findWarmSelectors(leaf.tile(), activity).isEmpty();
-        if (resizedZones.getLeaves().stream().noneMatch(isMisplaced)) {
-            return Optional.of(resizedZones);
+        ShardTable table = createTable(next, current, samples, size);
+        ZoneBalancer balancer = new ZoneBalancer(table, coordinators, activity, isEditable);
+        balancer.placeNewShards(policy.getZoneReplicas());
+        balancer.evacuateEvaluators();
+        if (trucks.isPresent()) {
+            balancer.moveShardsWithoutMemory();
+            balancer.balanceEvaluators();
         }
-        Iterator<Integer> hostIds = Iterators.cycle(assignableIds.stream()
-                .filter(nodeId -> !isLagging(nodeId) && acceptsSuccessors(nodeId) && observation.mayTakeWork(nodeId))
-                .sorted(Comparator.comparingDouble(nodeId -> observation.getZoneLoads(nodeId).stream()
-                        .mapToDouble(ZoneLoad::getUtilization)
-                        .sum()))
-                .toList());
-        if (!hostIds.hasNext()) {
-            return Optional.empty();
-        }
-        return Optional.of(resizedZones.replaceLeaves(leaf -> isMisplaced.test(leaf)
-                ? new Leaf(
-                        leaf.tile(),
-                        leaf.values().stream()
-                                .map(nodeId -> isLagging(nodeId) ? hostIds.next() : nodeId)
-                                .toList())
-                : leaf));
+        return buildState(current, ZoneChange.findChanges(current, table.buildMap()));
     }
 
-    /** Other nodes do not get such successors, because each restores the whole table of its predecessor, all at once. */
-    private boolean hasSuccessorWithoutMemory(KdTree resizedZones, ZoneActivity activity) {
-        Set<Leaf> currentLeaves = Set.copyOf(view.getZoneMap().getLeaves());
-        return resizedZones.getLeaves().stream()
-                .anyMatch(leaf -> !currentLeaves.contains(leaf)
-                        && !leaf.values().stream().allMatch(this::acceptsSuccessors)
-                        && !findWarmSelectors(leaf.tile(), activity).isEmpty());
-    }
-
-    private boolean acceptsSuccessors(int nodeId) {
-        return !shortages.hasOccurredWithin(nodeId, SHORTAGE_SUCCESSOR_COOLDOWN_MS);
-    }
-
-    private boolean isLagging(int nodeId) {
-        return observation.getZoneLoads(nodeId).stream().anyMatch(ZoneLoad::getLagging);
-    }
-
-    private Leaf replaceFailedCoordinators(Leaf zone) {
-        if (zone.values().stream().allMatch(this::isServing)) {
-            return zone;
-        }
-        return new Leaf(
-                zone.tile(),
-                view.getRoutes(zone).stream().map(this::findServingId).toList());
-    }
-
-    private int findServingId(ZoneRoute route) {
-        return route.nodeIds().stream().filter(this::isServing).findFirst().orElseThrow();
-    }
-
-    private boolean isServing(int nodeId) {
-        return view.findMember(nodeId)
-                .filter(member -> !member.getDown() && member.getRolesList().contains(Roles.COORDINATOR))
-                .isPresent();
-    }
-
-    private ClusterState startTransition(KdTree nextZones, ZoneActivity activity) {
-        Set<ZoneAssignment> currentAssignments = Set.copyOf(StateView.listAssignments(view.getZoneMap()));
-        List<ZoneAssignment> warmingZones = StateView.listAssignments(nextZones).stream()
-                .filter(assignment -> !currentAssignments.contains(assignment))
-                .flatMap(assignment -> findWarmSelectors(ZoneKeys.getTile(assignment.getZone()), activity).stream()
-                        .map(selector -> StateView.createAssignment(
-                                assignment.getZone().toBuilder()
-                                        .setSelector(selector)
-                                        .build(),
-                                assignment.getNodeId())))
-                .toList();
-        if (warmingZones.isEmpty()) {
-            return activateMap(nextZones);
-        }
-        warmingZones.forEach(zone -> pacer.recordMove(zone.getNodeId()));
-        return view.getState().toBuilder()
-                .addAllNextZones(nextZones.encode())
-                .addAllWarmingZones(warmingZones)
-                .build();
-    }
-
-    private ClusterState continueTransition() {
+    private List<ZoneChange> listStartedChanges() {
         ClusterState state = view.getState();
-        // The cooldown starts when the queries move, at the end of the transition.
-        state.getWarmingZonesList().forEach(zone -> pacer.recordMove(zone.getNodeId()));
-        if (state.getWarmingZonesList().stream().allMatch(this::isReady)) {
-            return activateMap(KdTree.decode(state.getNextZonesList()));
-        }
-        boolean hasLostNode =
-                state.getWarmingZonesList().stream().anyMatch(zone -> !assignableIds.contains(zone.getNodeId()));
-        return hasLostNode || isBlockedByMemory() || history.hasPersisted(WARMING_KEY, true, WARMING_TIMEOUT_MS)
-                ? activateMap(view.getZoneMap())
-                : state;
+        return state.getNextZonesCount() == 0
+                ? List.of()
+                : ZoneChange.findChanges(view.getZoneMap(), KdTree.decode(state.getNextZonesList()));
     }
 
-    /** An evacuation counts only if it has another target, because the next round would otherwise repeat it. */
-    private boolean isBlockedByMemory() {
-        boolean hasOtherTarget = assignableIds.stream().anyMatch(this::acceptsSuccessors);
-        return view.getState().getWarmingZonesList().stream()
-                .filter(zone -> !isReady(zone) && shortages.isOngoing(zone.getNodeId()))
-                .anyMatch(zone -> hasOtherTarget
-                        || findOverlappingZones(ZoneKeys.getTile(zone.getZone()))
-                                .allMatch(predecessor -> assignableIds.containsAll(predecessor.values())));
-    }
-
-    private boolean isReady(ZoneAssignment assignment) {
-        return observation.getZoneLoads(assignment.getNodeId()).stream()
-                .anyMatch(load -> load.getReady() && load.getZone().equals(assignment.getZone()));
-    }
-
-    /**
-     * Returns the selectors for which a current zone that overlaps {@code tile} is warm. A zone that lacks memory has no
-     * answers to hand over, and only its parts may fit, so it is resized like a cold one.
-     */
-    private List<String> findWarmSelectors(Tile tile, ZoneActivity activity) {
-        return findOverlappingZones(tile)
+    private ShardTable createTable(KdTree zones, KdTree current, Samples trucks, ZoneSize size) {
+        List<Tile> warmTiles = current.getLeaves().stream()
                 .map(Leaf::tile)
-                .flatMap(other ->
-                        activity.getLoads(other).stream().filter(load -> !load.getLacksMemory() || other.equals(tile)))
-                .map(load -> load.getZone().getSelector())
-                .filter(selector -> !ZoneKeys.isAbbreviated(selector))
-                .distinct()
+                .filter(activity::isWarm)
                 .toList();
+        return new ShardTable(zones, coordinators, warmTiles, work, trucks, size.truckLimit());
     }
 
-    private Stream<Leaf> findOverlappingZones(Tile tile) {
-        return view.getZoneMap().faces().get(tile.face()).getLeaves().stream()
-                .filter(other -> other.tile().minU() < tile.maxU()
-                        && tile.minU() < other.tile().maxU()
-                        && other.tile().minV() < tile.maxV()
-                        && tile.minV() < other.tile().maxV());
+    private KdTree planRedundancy(ShardTable table, Predicate<Tile> isEditable) {
+        RedundancyPlanner planner = new RedundancyPlanner(table, coordinators, activity);
+        planner.removeFailedEvaluators(
+                zone -> view.findRoute(zone).map(ZoneRoute::nodeIds).orElse(List.of()));
+        planner.orderEvaluators();
+        planner.removeSurplusEvaluators(policy.getZoneReplicas());
+        planner.shedEvaluators(overloads);
+        if (policy.getZoneReplicas() > 1) {
+            planner.addMissingEvaluators(isEditable);
+            planner.balanceOrder();
+        }
+        return table.buildMap();
     }
 
-    private ClusterState activateMap(KdTree zones) {
-        history.hasPersisted(WARMING_KEY, false, WARMING_TIMEOUT_MS);
+    /** An evacuation that lacks memory ends only if it has another target, because the next round would otherwise repeat it. */
+    private boolean isAbandoned(ZoneChange change) {
+        boolean hasAlternative = coordinators.getAssignableIds().stream().anyMatch(coordinators::hasMemoryForSuccessors)
+                || change.current().getLeaves().stream()
+                        .flatMap(leaf -> leaf.values().stream())
+                        .allMatch(coordinators::isAssignable);
+        boolean isAbandoned = false;
+        for (ZoneAssignment successor : change.listSuccessors(activity)) {
+            int nodeId = successor.getNodeId();
+            boolean isLoading = !activity.isReady(successor);
+            isAbandoned |= !coordinators.isAssignable(nodeId)
+                    || (isLoading && hasAlternative && coordinators.lacksMemory(nodeId));
+            if (history.hasPersisted(new WarmingKey(successor), isLoading, WARMING_TIMEOUT_MS)) {
+                history.hasPersisted(new WarmingKey(successor), false, WARMING_TIMEOUT_MS);
+                isAbandoned = true;
+            }
+        }
+        return isAbandoned;
+    }
+
+    private ClusterState buildState(KdTree current, List<ZoneChange> changes) {
+        Map<Boolean, List<ZoneChange>> changesByColdness = changes.stream()
+                .collect(Collectors.partitioningBy(
+                        change -> change.listSuccessors(activity).isEmpty()));
+        List<ZoneAssignment> successors = changes.stream()
+                .flatMap(change -> change.listSuccessors(activity).stream())
+                .toList();
+        // The cooldown starts when the queries move, at the end of the change.
+        successors.forEach(successor -> coordinators.recordLoading(successor.getNodeId()));
         return view.getState().toBuilder()
+                .setZoneReplicaCount(policy.getZoneReplicas())
                 .clearZones()
-                .addAllZones(zones.encode())
+                .addAllZones(ZoneChange.applyChanges(current, changesByColdness.getOrDefault(true, List.of()))
+                        .encode())
                 .clearNextZones()
+                .addAllNextZones(
+                        successors.isEmpty()
+                                ? List.of()
+                                : ZoneChange.applyChanges(current, changes).encode())
                 .clearWarmingZones()
+                .addAllWarmingZones(successors)
                 .build();
     }
 }

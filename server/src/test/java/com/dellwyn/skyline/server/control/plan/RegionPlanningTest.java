@@ -4,60 +4,88 @@ import static com.dellwyn.skyline.server.control.plan.SimulatedCluster.createMem
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Samples.Sample;
 import com.dellwyn.skyline.server.control.plan.SimulatedCluster.Position;
+import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.KdEntry;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RegionPlanningTest {
     private static final int PARTITION_COUNT = 16;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 7, 40, 400})
-    void defaultMapBalancesThePopulation(int partitionCount) {
-        KdTree regions = DefaultMaps.createRegionMap(partitionCount);
+    @CsvSource({"30, -110", "45, 0", "-30, 120"})
+    void spreadsAFleetAnywhereOverAllPartitionsBeforeThereIsAMap(double lat, double lon) {
+        SimulatedCluster cluster = createCluster(createArea(lat, lon));
 
-        assertThat(KdTree.decode(regions.encode())).isEqualTo(regions);
-        assertThat(Arrays.stream(RegionPlanner.countTrucks(regions, partitionCount, DefaultMaps.createPopulation())))
-                .allSatisfy(share -> assertThat(share * partitionCount).isBetween(0.5, 1.5));
+        assertThat(cluster.state.getRegionsList()).isEmpty();
+        assertThat(measureSkew(cluster)).isLessThan(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, -110", "45, 0", "-30, 120"})
+    void drawsTheMapFromTheFirstTrucksAndKeepsIt(double lat, double lon) {
+        SimulatedCluster cluster = createCluster(createArea(lat, lon));
+        cluster.truckCount = 9_000;
+        cluster.runSeconds(10);
+        assertThat(cluster.state.getRegionsList()).isEmpty();
+
+        cluster.truckCount = 12_000;
+        cluster.runRound();
+        List<KdEntry> regions = cluster.state.getRegionsList();
+        assertThat(KdTree.decode(regions).encode()).isEqualTo(regions);
+        assertThat(measureSkew(cluster)).isLessThan(1.5);
+
+        cluster.truckCount = 400_000;
+        cluster.runSeconds(80);
+        assertThat(cluster.state.getRegionsList()).isEqualTo(regions);
     }
 
     @Test
-    void redrawsOnceForAFleetInAnotherPartOfTheWorld() {
-        SimulatedCluster cluster =
-                createCluster(random -> new Position(random.nextDouble(40, 60), random.nextDouble(-5, 30)));
-        cluster.runSeconds(10);
-        List<KdEntry> redrawnRegions = cluster.state.getRegionsList();
+    void redrawsAtOnceForAFleetThatIsLoadedAreaByArea() {
+        SimulatedCluster cluster = createCluster(createArea(30, -110));
+        cluster.truckCount = 50_000;
+        cluster.runRound();
+
+        cluster.truckCount = 100_000;
+        cluster.truckDistribution =
+                random -> createArea(30, random.nextBoolean() ? -110 : 100).apply(random);
+        cluster.runRound();
 
         assertThat(measureSkew(cluster)).isLessThan(1.5);
-        cluster.runSeconds(80);
-        assertThat(cluster.state.getRegionsList()).isEqualTo(redrawnRegions);
     }
 
     @Test
     void redrawsOnlyTheNeighborsOfAnOverloadedRegion() {
-        List<Sample> population = DefaultMaps.createPopulation().samples();
         Random random = new Random(1);
+        List<Sample> fleet = Stream.generate(
+                        () -> new Sample(SimulatedCluster.drawUsPosition(random).project(), 200))
+                .limit(10_000)
+                .toList();
         Stream<Sample> port = Stream.generate(() -> new Sample(
                         new Position(random.nextGaussian(47.6, 0.2), random.nextGaussian(-122.3, 0.2)).project(), 150))
                 .limit(500);
-        Samples trucks = new Samples(Stream.concat(
-                        population.stream().map(sample -> new Sample(sample.point(), sample.weight() * 2_000_000)),
-                        port)
-                .toList());
-        KdTree before = DefaultMaps.createRegionMap(40);
+        Samples trucks = new Samples(Stream.concat(fleet.stream(), port).toList());
         History history = new History();
-        assertThat(RegionPlanner.planRegions(before, 40, trucks, 2, history)).isEqualTo(before);
+        ClusterState state = RegionPlanner.planRegions(
+                new SimulatedCluster(1, createMembers(3), 40).state, new Samples(fleet), 2, history);
+        KdTree before = KdTree.decode(state.getRegionsList());
+        assertThat(RegionPlanner.planRegions(state, trucks, 2, history)).isEqualTo(state);
 
         history.advanceTo(6000);
-        KdTree after = RegionPlanner.planRegions(before, 40, trucks, 2, history);
+        KdTree after = KdTree.decode(
+                RegionPlanner.planRegions(state, trucks, 2, history).getRegionsList());
 
         assertThat(Arrays.stream(RegionPlanner.countTrucks(after, 40, trucks))).allMatch(count -> count < 70_000);
         assertThat(trucks.filter(point -> !before.findLeaf(point)
@@ -69,11 +97,17 @@ final class RegionPlanningTest {
 
     @Test
     void keepsTheMapWhenNoRedrawCanDivideTheTrucks() {
-        SimulatedCluster cluster = createCluster(_ -> new Position(33.75, -118.2));
+        SimulatedCluster cluster = createCluster(SimulatedCluster::drawUsPosition);
+        cluster.runRound();
         List<KdEntry> initialRegions = cluster.state.getRegionsList();
+        cluster.truckDistribution = _ -> new Position(33.75, -118.2);
         cluster.runSeconds(10);
 
         assertThat(cluster.state.getRegionsList()).isEqualTo(initialRegions);
+    }
+
+    private static Function<Random, Position> createArea(double minLat, double minLon) {
+        return random -> new Position(minLat + random.nextDouble(18), minLon + random.nextDouble(35));
     }
 
     private static SimulatedCluster createCluster(Function<Random, Position> truckDistribution) {
@@ -86,14 +120,10 @@ final class RegionPlanningTest {
 
     private static double measureSkew(SimulatedCluster cluster) {
         Random random = new Random(2);
-        Samples trucks = new Samples(Stream.generate(
-                        () -> new Sample(cluster.truckDistribution.apply(random).project(), 1e-4))
+        StateView view = new StateView(cluster.state);
+        Map<Integer, Long> truckCounts = Stream.generate(() -> cluster.truckDistribution.apply(random))
                 .limit(10_000)
-                .toList());
-        KdTree regions = KdTree.decode(cluster.state.getRegionsList());
-        return PARTITION_COUNT
-                * Arrays.stream(RegionPlanner.countTrucks(regions, PARTITION_COUNT, trucks))
-                        .max()
-                        .orElseThrow();
+                .collect(Collectors.groupingBy(position -> view.findRegion(position.project()), Collectors.counting()));
+        return PARTITION_COUNT * Collections.max(truckCounts.values()) / 10_000.0;
     }
 }

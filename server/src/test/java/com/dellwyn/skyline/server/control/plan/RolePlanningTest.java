@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
-import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
 import java.util.List;
@@ -19,14 +18,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RolePlanningTest {
     @Test
     void moreMachinesAddNeitherZonesNorWorkingNodes() {
-        SimulatedCluster small = createLoadedCluster(100);
+        SimulatedCluster small = createLoadedCluster(150);
         SimulatedCluster large = createLoadedCluster(1000);
 
-        assertThat(large.getZones()).hasSameSizeAs(small.getZones());
+        assertThat(large.getOccupiedZones()).hasSameSizeAs(small.getOccupiedZones());
         for (String role : List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY)) {
             assertThat(listPool(large, role))
                     .hasSameSizeAs(listPool(small, role))
-                    .hasSizeBetween(20, 35);
+                    .hasSizeBetween(20, role.equals(Roles.COORDINATOR) ? 70 : 35);
         }
         assertWorkIsInSeparatePools(large);
     }
@@ -37,45 +36,23 @@ final class RolePlanningTest {
         SimulatedCluster cluster = createOneCoreCluster(nodeCount);
 
         assertThat(RolePlanner.hasSpare(cluster.state)).isFalse();
-        Map<Integer, Long> zoneCounts = countUsZonesByNode(cluster);
+        Map<Integer, Long> zoneCounts = countZonesByNode(cluster);
         assertThat(zoneCounts).containsOnlyKeys(listPool(cluster, Roles.COORDINATOR));
         assertThat(Set.copyOf(zoneCounts.values())).hasSize(1);
         assertWorkIsInSeparatePools(cluster);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {48, 100})
-    void idleNodeKeepsTheZoneOfALostOneCoreCoordinator(int nodeCount) {
-        SimulatedCluster cluster = createOneCoreCluster(nodeCount);
-        cluster.zonesAreWarm = true;
-        cluster.runSeconds(10);
-        ZoneAssignment lost = cluster.getZones().stream()
-                .filter(zone -> ZoneKeys.isInUs(ZoneKeys.getTile(zone.getZone())))
-                .findFirst()
-                .orElseThrow();
-        int standbyId = new StateView(cluster.state)
-                .findStandbyNodeIds(lost.getZone(), lost.getNodeId(), List.of())
-                .getFirst();
-        assertThat(standbyId % 3).as("the standby's site").isNotEqualTo(lost.getNodeId() % 3);
-
-        cluster.liveIds.remove(lost.getNodeId());
-        cluster.runSeconds(90);
-
-        assertThat(cluster.getZones()).contains(StateView.createAssignment(lost.getZone(), standbyId));
-        assertThat(countUsZonesByNode(cluster).values()).containsOnly(1L);
-        assertWorkIsInSeparatePools(cluster);
-    }
-
     @Test
-    void placesEachStandbyInAnotherSite() {
+    void placesEachSecondEvaluatorInAnotherSite() {
         SimulatedCluster cluster = createLoadedCluster(48);
         StateView view = new StateView(cluster.state);
 
         assertThat(cluster.getZones())
-                .allSatisfy(zone -> assertThat(view.findStandbyNodeIds(zone.getZone(), zone.getNodeId(), List.of()))
-                        .hasSize(1)
+                .allSatisfy(zone -> assertThat(view.findEvaluatorIds(zone.getZone()))
+                        .hasSize(2)
                         .isSubsetOf(listPool(cluster, Roles.COORDINATOR))
-                        .noneMatch(nodeId -> nodeId % 3 == zone.getNodeId() % 3));
+                        .extracting(nodeId -> nodeId % 3)
+                        .doesNotHaveDuplicates());
     }
 
     @Test
@@ -107,7 +84,7 @@ final class RolePlanningTest {
         List<Member> members = createMembers(nodeCount).stream()
                 .map(member -> member.toBuilder().setCoreCount(1).build())
                 .toList();
-        SimulatedCluster cluster = new SimulatedCluster(1, members, 40);
+        SimulatedCluster cluster = new SimulatedCluster(1, members, 40, SimulatedCluster.SINGLE_EVALUATOR_POLICY);
         for (int step = 1; step <= 20; step++) {
             cluster.truckCount = step * 100_000L;
             cluster.runSeconds(2);
@@ -129,9 +106,8 @@ final class RolePlanningTest {
                 .toList();
     }
 
-    private static Map<Integer, Long> countUsZonesByNode(SimulatedCluster cluster) {
-        return cluster.getZones().stream()
-                .filter(zone -> ZoneKeys.isInUs(ZoneKeys.getTile(zone.getZone())))
+    private static Map<Integer, Long> countZonesByNode(SimulatedCluster cluster) {
+        return cluster.getOccupiedZones().stream()
                 .collect(Collectors.groupingBy(ZoneAssignment::getNodeId, Collectors.counting()));
     }
 

@@ -3,8 +3,11 @@ package com.dellwyn.skyline.server.control.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.control.plan.Observation.ReceivedReport;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
@@ -30,6 +33,7 @@ import java.util.function.IntToLongFunction;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A model of nodes that follow the planner's states, on a manual clock. It checks safety after each round. */
 final class SimulatedCluster {
@@ -49,10 +53,14 @@ final class SimulatedCluster {
 
     static final ControlPolicy POLICY = ControlPolicy.newBuilder()
             .setZoneTruckLimit(80_000)
+            .setZoneReplicas(2)
             .setZoneUtilizationLimit(0.6)
             .setRegionSkewLimit(2)
             .setReplacementDelaySeconds(30)
             .build();
+
+    static final ControlPolicy SINGLE_EVALUATOR_POLICY =
+            POLICY.toBuilder().setZoneReplicas(1).build();
 
     final Map<Integer, Member> members = new TreeMap<>();
     final Set<Integer> liveIds = new TreeSet<>();
@@ -74,13 +82,20 @@ final class SimulatedCluster {
     UnaryOperator<ZoneLoad.Builder> zoneModel = UnaryOperator.identity();
     Consumer<NodeReport.Builder> reportEditor = _ -> {};
 
-    private Planner planner = new Planner(POLICY);
+    private final ControlPolicy policy;
+    private Planner planner;
     private final Map<Integer, ReceivedReport> reports = new HashMap<>();
     private final Random random;
     private long leaderStartMs;
     private long nowMs;
 
     SimulatedCluster(long seed, List<Member> initialMembers, int partitionCount) {
+        this(seed, initialMembers, partitionCount, POLICY);
+    }
+
+    SimulatedCluster(long seed, List<Member> initialMembers, int partitionCount, ControlPolicy policy) {
+        this.policy = policy;
+        planner = new Planner(policy);
         random = new Random(seed);
         initialMembers.forEach(this::startNode);
         List<Integer> founderIds = liveIds.stream().limit(3).toList();
@@ -117,7 +132,7 @@ final class SimulatedCluster {
     }
 
     void electControlLeader() {
-        planner = new Planner(POLICY);
+        planner = new Planner(policy);
         reports.clear();
         leaderStartMs = nowMs;
     }
@@ -130,6 +145,29 @@ final class SimulatedCluster {
 
     List<ZoneAssignment> getZones() {
         return StateView.listAssignments(new StateView(state).getZoneMap());
+    }
+
+    /** Returns the first evaluators of the zones that have trucks. */
+    List<ZoneAssignment> getOccupiedZones() {
+        return selectOccupied(getZones());
+    }
+
+    /** Returns all evaluators of the zones that have trucks. */
+    List<ZoneAssignment> getOccupiedEvaluators() {
+        return selectOccupied(
+                StateView.listEvaluators(new StateView(state).getZoneMap().getLeaves()));
+    }
+
+    private List<ZoneAssignment> selectOccupied(List<ZoneAssignment> zones) {
+        Random positionRandom = new Random(0);
+        KdTree zoneMap = KdTree.decode(state.getZonesList());
+        Set<Tile> tiles = Stream.generate(() -> truckDistribution.apply(positionRandom))
+                .limit(1000)
+                .map(position -> zoneMap.findLeaf(position.project()).tile())
+                .collect(Collectors.toSet());
+        return zones.stream()
+                .filter(zone -> tiles.contains(ZoneKeys.getTile(zone.getZone())))
+                .toList();
     }
 
     Map<Integer, Long> countReplicasByNode() {
@@ -153,7 +191,7 @@ final class SimulatedCluster {
     void runRound() {
         nowMs += Observation.computeReportIntervalMs(members.size());
         getGroups().forEach(this::advanceGroup);
-        List<ZoneAssignment> zones = new ArrayList<>(zonesAreWarm ? getZones() : List.of());
+        List<ZoneAssignment> zones = new ArrayList<>(zonesAreWarm ? getOccupiedEvaluators() : List.of());
         zones.addAll(state.getWarmingZonesList());
         for (int nodeId : liveIds) {
             ReceivedReport previous = reports.get(nodeId);

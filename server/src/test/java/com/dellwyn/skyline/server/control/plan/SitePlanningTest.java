@@ -98,7 +98,7 @@ final class SitePlanningTest {
         cluster.runSeconds(1);
         setFleet(cluster, truckCount, metroSigmaKm, false);
         cluster.runSeconds(2);
-        assertThat(findZonesAround(cluster, 2)).hasSizeGreaterThan(1);
+        assertThat(findZonesAround(cluster, 5)).hasSizeGreaterThan(1);
         return cluster;
     }
 

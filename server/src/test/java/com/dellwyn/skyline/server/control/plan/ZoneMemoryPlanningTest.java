@@ -18,9 +18,10 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Coordinators that have memory for a limited count of US zones. The cluster starts with four of them on node 1. */
+/** Coordinators that have memory for a limited count of zones. The cluster starts with four of them on node 1. */
 final class ZoneMemoryPlanningTest {
-    private final SimulatedCluster cluster = new SimulatedCluster(1, createMembers(1), 4);
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(1, createMembers(1), 4, SimulatedCluster.SINGLE_EVALUATOR_POLICY);
     private final Map<Integer, Integer> zoneCapacities = new HashMap<>();
 
     @BeforeEach
@@ -38,7 +39,7 @@ final class ZoneMemoryPlanningTest {
         cluster.startNode(createMembers(2).getLast());
         cluster.runSeconds(30);
 
-        assertThat(countUsZones(1)).isEqualTo(1);
+        assertThat(countZones(1)).isEqualTo(1);
         List<ZoneAssignment> settledZones = cluster.getZones();
         for (int second = 0; second < 700; second++) {
             cluster.runSeconds(1);
@@ -56,7 +57,7 @@ final class ZoneMemoryPlanningTest {
         cluster.startNode(createMembers(2).getLast());
         cluster.runSeconds(20);
 
-        assertThat(countUsZones(2)).isPositive();
+        assertThat(countZones(2)).isPositive();
     }
 
     @Test
@@ -64,7 +65,7 @@ final class ZoneMemoryPlanningTest {
         cluster.startNode(createMembers(2).getLast());
         cluster.runSeconds(30);
         List<ZoneAssignment> settledZones = cluster.getZones();
-        zoneCapacities.putAll(Map.of(1, 0, 2, (int) countUsZones(2)));
+        zoneCapacities.putAll(Map.of(1, 0, 2, (int) countZones(2)));
 
         int warmingSeconds = 0;
         for (int second = 0; second < 500; second++) {
@@ -93,7 +94,7 @@ final class ZoneMemoryPlanningTest {
 
         cluster.warmingCompletes = true;
         cluster.runSeconds(2);
-        assertThat(countUsZones(2)).isZero();
+        assertThat(countZones(2)).isZero();
     }
 
     @Test
@@ -101,53 +102,54 @@ final class ZoneMemoryPlanningTest {
         cluster.startNode(createMembers(2).getLast());
         cluster.startNode(createMembers(3).getLast());
         cluster.runSeconds(30);
-        zoneCapacities.put(1, (int) countUsZones(1));
+        zoneCapacities.put(1, (int) countZones(1));
         cluster.truckCount = 700_000;
         cluster.runSeconds(4);
         assertThat(cluster.state.getWarmingZonesList()).anyMatch(zone -> zone.getNodeId() == 1);
-        assertThat(countUsZones(2)).isPositive();
+        assertThat(countZones(2)).isPositive();
 
         startDrain(2);
         cluster.runSeconds(20);
 
-        assertThat(countUsZones(2)).isZero();
+        assertThat(countZones(2)).isZero();
     }
 
     @Test
-    void splitThatLacksMemoryIsNotRepeatedOnAnotherNode() {
+    void partsOfAZoneAvoidANodeThatLacksMemory() {
         cluster.startNode(createMembers(2).getLast());
         cluster.runSeconds(30);
-        long zoneCount = countUsZones(1) + countUsZones(2);
+        long zoneCount = countZones(2);
         startShortage(1);
 
         cluster.truckCount = 700_000;
         cluster.runSeconds(20);
 
-        assertThat(countUsZones(1) + countUsZones(2)).isEqualTo(zoneCount);
+        assertThat(countZones(1)).isZero();
+        assertThat(countZones(2)).isGreaterThan(2 * zoneCount);
     }
 
     @Test
     void coldZonesSplitOnANodeThatLacksMemory() {
-        long zoneCount = countUsZones(1);
+        long zoneCount = countZones(1);
         cluster.zonesAreWarm = false;
         startShortage(1);
 
         cluster.truckCount = 700_000;
         cluster.runSeconds(20);
 
-        assertThat(countUsZones(1)).isGreaterThan(zoneCount);
+        assertThat(countZones(1)).isGreaterThan(zoneCount);
     }
 
     @Test
     void zonesThatLackMemorySplitAlthoughTheirClientsRetry() {
-        long zoneCount = countUsZones(1);
+        long zoneCount = countZones(1);
         zoneCapacities.put(1, 0);
         cluster.runSeconds(8);
 
         cluster.truckCount = 700_000;
         cluster.runSeconds(20);
 
-        assertThat(countUsZones(1)).isGreaterThan(zoneCount);
+        assertThat(countZones(1)).isGreaterThan(zoneCount);
     }
 
     @Test
@@ -197,17 +199,15 @@ final class ZoneMemoryPlanningTest {
     }
 
     private void applyZoneCapacity(NodeReport.Builder report) {
-        List<ZoneLoad.Builder> usLoads = report.getZoneLoadsBuilderList().stream()
-                .filter(load -> ZoneKeys.isInUs(ZoneKeys.getTile(load.getZone())))
-                .toList();
-        usLoads.stream()
-                .skip(zoneCapacities.getOrDefault(report.getMember().getNodeId(), usLoads.size()))
+        List<ZoneLoad.Builder> loads = report.getZoneLoadsBuilderList();
+        loads.stream()
+                .skip(zoneCapacities.getOrDefault(report.getMember().getNodeId(), loads.size()))
                 .forEach(load -> load.setReady(false).setLacksMemory(true));
     }
 
-    private long countUsZones(int nodeId) {
-        return cluster.getZones().stream()
-                .filter(zone -> zone.getNodeId() == nodeId && ZoneKeys.isInUs(ZoneKeys.getTile(zone.getZone())))
+    private long countZones(int nodeId) {
+        return cluster.getOccupiedZones().stream()
+                .filter(zone -> zone.getNodeId() == nodeId)
                 .count();
     }
 }

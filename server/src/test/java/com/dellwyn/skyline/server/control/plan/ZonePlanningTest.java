@@ -30,12 +30,13 @@ final class ZonePlanningTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void splitsColdZonesInOneRoundAndThenStaysUnchanged(long seed) {
-        SimulatedCluster cluster = new SimulatedCluster(seed, createMembers(3), 40);
+        SimulatedCluster cluster =
+                new SimulatedCluster(seed, createMembers(3), 40, SimulatedCluster.SINGLE_EVALUATOR_POLICY);
         cluster.truckCount = 2_000_000;
         cluster.runRound();
 
-        assertThat(getUsZones(cluster)).hasSizeBetween(25, 50);
-        assertThat(countUsZonesByNode(cluster).values()).hasSize(3).allMatch(count -> count >= 8);
+        assertThat(cluster.getOccupiedZones()).hasSizeBetween(25, 50);
+        assertThat(countZonesByNode(cluster).values()).hasSize(3).allMatch(count -> count >= 8);
 
         cluster.zonesAreWarm = true;
         cluster.runSeconds(12);
@@ -47,7 +48,8 @@ final class ZonePlanningTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void leavesOnlyTheNeededZonesAfterAGradualLoad(long seed) {
-        SimulatedCluster cluster = new SimulatedCluster(seed, createMembers(3), 40);
+        SimulatedCluster cluster =
+                new SimulatedCluster(seed, createMembers(3), 40, SimulatedCluster.SINGLE_EVALUATOR_POLICY);
         for (int truckCount = 100_000; truckCount <= 2_000_000; truckCount += 100_000) {
             cluster.truckCount = truckCount;
             cluster.runSeconds(1);
@@ -57,7 +59,7 @@ final class ZonePlanningTest {
         cluster.runSeconds(5);
 
         // 30 zones hold 85% of the limit of 80,000 each.
-        assertThat(getUsZones(cluster)).hasSizeBetween(29, 31);
+        assertThat(cluster.getOccupiedZones()).hasSizeBetween(29, 31);
         assertThat(cluster.getZones()).isEqualTo(settledZones);
     }
 
@@ -84,32 +86,37 @@ final class ZonePlanningTest {
 
     @Test
     void mergesTinyZonesDownToTheInitialCount() {
-        SimulatedCluster cluster = new SimulatedCluster(4, createMembers(3), 4);
+        SimulatedCluster cluster =
+                new SimulatedCluster(4, createMembers(3), 4, SimulatedCluster.SINGLE_EVALUATOR_POLICY);
         cluster.truckCount = 1_000_000;
         cluster.runRound();
-        assertThat(getUsZones(cluster)).hasSizeGreaterThan(10);
+        assertThat(cluster.getOccupiedZones()).hasSizeGreaterThan(10);
 
         cluster.truckCount = 100;
         cluster.runSeconds(400);
-        assertThat(getUsZones(cluster)).hasSize(4);
+        assertThat(cluster.getOccupiedZones()).hasSize(4);
     }
 
     @Test
     void doesNotSplitTrucksThatShareOneYard() {
-        SimulatedCluster cluster = new SimulatedCluster(5, createMembers(3), 4);
+        SimulatedCluster cluster =
+                new SimulatedCluster(5, createMembers(3), 4, SimulatedCluster.SINGLE_EVALUATOR_POLICY);
+        List<ZoneAssignment> initialZones = cluster.getZones();
         cluster.truckCount = 1_000_000;
         cluster.truckDistribution = _ -> DOCK;
         cluster.runSeconds(10);
 
-        assertThat(getUsZones(cluster)).hasSize(4);
+        assertThat(cluster.getZones()).hasSameSizeAs(initialZones);
     }
 
     @Test
     void givesAFailedNodesZonesToTheirFirstFallbacks() {
-        SimulatedCluster cluster = new SimulatedCluster(6, createMembers(4), 8);
+        SimulatedCluster cluster =
+                new SimulatedCluster(6, createMembers(4), 8, SimulatedCluster.SINGLE_EVALUATOR_POLICY);
         cluster.truckCount = 2_000_000;
         cluster.runRound();
         cluster.zonesAreWarm = true;
+        cluster.runRound();
         cluster.liveIds.remove(4);
         ClusterState previousState;
         do {
@@ -126,17 +133,18 @@ final class ZonePlanningTest {
                 .allSatisfy(route -> assertThat(cluster.getZones())
                         .contains(StateView.createAssignment(
                                 route.zone(), route.nodeIds().get(1))));
-        Map<Integer, Long> usZoneCounts = failedRoutes.stream()
-                .filter(route -> ZoneKeys.isInUs(ZoneKeys.getTile(route.zone())))
+        Map<Integer, Long> zoneCounts = failedRoutes.stream()
+                .filter(route -> before.getState().getLoadedZonesList().contains(route.zone()))
                 .collect(Collectors.groupingBy(route -> route.nodeIds().get(1), Collectors.counting()));
         long maxZoneCount = Math.ceilDiv(
-                usZoneCounts.values().stream().mapToLong(Long::longValue).sum(), 3);
-        assertThat(usZoneCounts.values()).hasSize(3).allMatch(count -> count <= maxZoneCount);
+                zoneCounts.values().stream().mapToLong(Long::longValue).sum(), 3);
+        assertThat(zoneCounts.values()).hasSize(3).allMatch(count -> count <= maxZoneCount);
     }
 
     @Test
     void movesWarmZonesToANewNodeOneAtATimeAfterItsWarmup() {
-        SimulatedCluster cluster = new SimulatedCluster(7, createMembers(3), 8);
+        SimulatedCluster cluster =
+                new SimulatedCluster(7, createMembers(3), 8, SimulatedCluster.SINGLE_EVALUATOR_POLICY);
         cluster.truckCount = 2_000_000;
         cluster.runRound();
         cluster.zonesAreWarm = true;
@@ -144,19 +152,19 @@ final class ZonePlanningTest {
         cluster.warmingUpNodeIds = Set.of(4);
         cluster.startNode(createMembers(4).getLast());
         cluster.runSeconds(15);
-        assertThat(countUsZonesByNode(cluster)).doesNotContainKey(4);
+        assertThat(countZonesByNode(cluster)).doesNotContainKey(4);
 
         cluster.warmingUpNodeIds = Set.of();
         cluster.runSeconds(3);
-        assertThat(countUsZonesByNode(cluster)).containsEntry(4, 1L);
+        assertThat(countZonesByNode(cluster)).containsEntry(4, 1L);
 
         cluster.cutsAreLate = true;
         cluster.runSeconds(10);
-        assertThat(countUsZonesByNode(cluster)).containsEntry(4, 1L);
+        assertThat(countZonesByNode(cluster)).containsEntry(4, 1L);
 
         cluster.cutsAreLate = false;
         cluster.runSeconds(30);
-        assertThat(countUsZonesByNode(cluster).get(4)).isGreaterThanOrEqualTo(6);
+        assertThat(countZonesByNode(cluster).get(4)).isGreaterThanOrEqualTo(6);
     }
 
     @Test
@@ -180,7 +188,8 @@ final class ZonePlanningTest {
 
     @Test
     void newControlLeaderMovesNoWarmZoneSoonAfterAFailureThatItDidNotSee() {
-        SimulatedCluster cluster = new SimulatedCluster(7, createMembers(3), 8);
+        SimulatedCluster cluster =
+                new SimulatedCluster(7, createMembers(3), 8, SimulatedCluster.SINGLE_EVALUATOR_POLICY);
         cluster.truckCount = 2_000_000;
         cluster.runRound();
         cluster.zonesAreWarm = true;
@@ -257,7 +266,7 @@ final class ZonePlanningTest {
         cluster.runSeconds(40);
 
         assertThat(cluster.state.getWarmingZonesList())
-                .hasSize(doAllNodesLag ? 0 : 2)
+                .hasSize(doAllNodesLag ? 0 : 1)
                 .noneMatch(zone -> zone.getNodeId() == ownerId);
     }
 
@@ -285,7 +294,8 @@ final class ZonePlanningTest {
 
     @Test
     void routesEveryPickupToAZoneThatContainsIt() {
-        SimulatedCluster cluster = new SimulatedCluster(8, createMembers(5), 40);
+        SimulatedCluster cluster =
+                new SimulatedCluster(8, createMembers(5), 40, SimulatedCluster.SINGLE_EVALUATOR_POLICY);
         cluster.truckCount = 2_000_000;
         cluster.runRound();
         ClusterState state = cluster.state;
@@ -305,7 +315,8 @@ final class ZonePlanningTest {
     }
 
     private static SimulatedCluster createWarmCluster() {
-        SimulatedCluster cluster = new SimulatedCluster(0, createMembers(3), 4);
+        SimulatedCluster cluster =
+                new SimulatedCluster(0, createMembers(3), 4, SimulatedCluster.SINGLE_EVALUATOR_POLICY);
         cluster.zonesAreWarm = true;
         return cluster;
     }
@@ -336,14 +347,8 @@ final class ZonePlanningTest {
                 .count();
     }
 
-    private static List<ZoneAssignment> getUsZones(SimulatedCluster cluster) {
-        return cluster.getZones().stream()
-                .filter(zone -> ZoneKeys.isInUs(ZoneKeys.getTile(zone.getZone())))
-                .toList();
-    }
-
-    private static Map<Integer, Long> countUsZonesByNode(SimulatedCluster cluster) {
-        return getUsZones(cluster).stream()
+    private static Map<Integer, Long> countZonesByNode(SimulatedCluster cluster) {
+        return cluster.getOccupiedZones().stream()
                 .collect(Collectors.groupingBy(ZoneAssignment::getNodeId, Collectors.counting()));
     }
 }

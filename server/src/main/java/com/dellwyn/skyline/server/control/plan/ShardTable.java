@@ -1,0 +1,135 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+
+/** A zone map whose evaluators can be edited, and the load that it puts on each node. */
+final class ShardTable {
+    /**
+     * @param evaluatorIds mutable, with the preferred evaluator first
+     * @param weight the cost of one evaluator, about 1 for a zone at the truck limit without a measurement
+     * @param cores the measured part of that cost
+     * @param isWarm whether the shard or one of its predecessors is loaded
+     */
+    record Shard(ZoneKey zone, List<Integer> evaluatorIds, double weight, double cores, boolean isWarm) {
+        Tile getTile() {
+            return ZoneKeys.getTile(zone);
+        }
+
+        List<Integer> listOtherIds(int nodeId) {
+            return evaluatorIds.stream().filter(id -> id != nodeId).toList();
+        }
+    }
+
+    /** The weight of the candidates that every zone gets from far away. Lighter shards are empty, and never loaded. */
+    static final double BASE_WEIGHT = 0.25;
+
+    private static final double EMPTY_WEIGHT = 0.001;
+
+    /** A cold zone has its whole base weight from this share of the fleet on. */
+    private static final double OCCUPIED_FLEET_SHARE = 0.02;
+
+    private static final double CORES_PER_WEIGHT = 0.25;
+
+    private final KdTree zones;
+    private final Coordinators coordinators;
+    private final List<Shard> shards = new ArrayList<>();
+    private final Map<Integer, Double> weightsByNode = new HashMap<>();
+
+    /** {@code warmTiles} are those of the current map. */
+    ShardTable(
+            KdTree zones,
+            Coordinators coordinators,
+            List<Tile> warmTiles,
+            ZoneWork work,
+            Samples trucks,
+            int zoneTruckLimit) {
+        this.zones = zones;
+        this.coordinators = coordinators;
+        Map<Tile, Double> truckCounts = trucks.sumWeightsByLeaf(zones);
+        double occupiedCount = Math.max(1, OCCUPIED_FLEET_SHARE * trucks.sumWeights());
+        for (Leaf leaf : zones.getLeaves()) {
+            boolean isWarm = warmTiles.stream().anyMatch(tile -> ZoneKeys.overlaps(tile, leaf.tile()));
+            double truckCount = truckCounts.getOrDefault(leaf.tile(), 0.0);
+            double baseWeight = isWarm
+                    ? BASE_WEIGHT
+                    : Math.clamp(BASE_WEIGHT * truckCount / occupiedCount, EMPTY_WEIGHT, BASE_WEIGHT);
+            for (int index = 0; index < leaf.values().size(); index++) {
+                ZoneKey zone = ZoneKeys.create(leaf.tile(), "", index);
+                double cores = isWarm ? work.getCores(zone) : 0;
+                Shard shard = new Shard(
+                        zone,
+                        new ArrayList<>(),
+                        baseWeight + truckCount / zoneTruckLimit + cores / CORES_PER_WEIGHT,
+                        cores,
+                        isWarm);
+                shards.add(shard);
+                leaf.getEvaluatorIds(index).forEach(nodeId -> addEvaluator(shard, nodeId));
+            }
+        }
+    }
+
+    /** Returns the shards, the heaviest first. */
+    List<Shard> listShards() {
+        return shards.stream()
+                .sorted(Comparator.comparingDouble(Shard::weight).reversed())
+                .toList();
+    }
+
+    /** Returns the weight per core of {@code nodeId}, if it had {@code addedWeight} more. */
+    double computeLoad(int nodeId, double addedWeight) {
+        return (weightsByNode.getOrDefault(nodeId, 0.0) + addedWeight) / coordinators.getCapacity(nodeId);
+    }
+
+    /**
+     * Returns the best {@code isEligible} node for an evaluator of {@code shard} beside those on {@code keptIds}: on another
+     * machine, if possible in another lane, and then the least loaded.
+     */
+    Optional<Integer> selectNode(Shard shard, List<Integer> keptIds, IntPredicate isEligible) {
+        return coordinators.getAssignableIds().stream()
+                .filter(nodeId -> !shard.evaluatorIds().contains(nodeId)
+                        && keptIds.stream().noneMatch(keptId -> coordinators.sharesMachine(nodeId, keptId)))
+                .sorted(Comparator.comparing((Integer nodeId) -> sharesLane(nodeId, keptIds))
+                        .thenComparingDouble(nodeId -> computeLoad(nodeId, shard.weight())))
+                .filter(isEligible::test)
+                .findFirst();
+    }
+
+    boolean sharesLane(int nodeId, List<Integer> otherIds) {
+        return otherIds.stream().anyMatch(otherId -> coordinators.sharesLane(nodeId, otherId));
+    }
+
+    void addEvaluator(Shard shard, int nodeId) {
+        shard.evaluatorIds().add(nodeId);
+        weightsByNode.merge(nodeId, shard.weight(), Double::sum);
+    }
+
+    void removeEvaluator(Shard shard, int nodeId) {
+        shard.evaluatorIds().remove((Integer) nodeId);
+        weightsByNode.merge(nodeId, -shard.weight(), Double::sum);
+    }
+
+    void moveEvaluator(Shard shard, int sourceId, int targetId) {
+        shard.evaluatorIds().replaceAll(nodeId -> nodeId == sourceId ? targetId : nodeId);
+        weightsByNode.merge(sourceId, -shard.weight(), Double::sum);
+        weightsByNode.merge(targetId, shard.weight(), Double::sum);
+    }
+
+    KdTree buildMap() {
+        Iterator<Shard> iterator = shards.iterator();
+        return zones.replaceLeaves(leaf -> Leaf.createZone(
+                leaf.tile(),
+                leaf.values().stream().map(_ -> iterator.next().evaluatorIds()).toList()));
+    }
+}
