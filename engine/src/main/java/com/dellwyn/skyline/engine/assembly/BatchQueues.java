@@ -136,9 +136,6 @@ final class BatchQueues {
         if (current != null && !announcement.stream().isNewerThan(current)) {
             return Action.NONE;
         }
-        if (announcement.sequence() < cut[partition]) {
-            return Action.RESUBSCRIBE;
-        }
         streams[partition] = announcement.stream();
         awaitsSnapshot.set(partition);
         blockedBytes[partition] = 0;
@@ -160,6 +157,11 @@ final class BatchQueues {
             isShortened = false;
             for (int partition = 0; partition < counts.length; partition++) {
                 int satisfiedCount = countSatisfied(partition, counts);
+                // A new source may be behind the previous one.
+                if (satisfiedCount > 0
+                        && queues.get(partition).get(satisfiedCount - 1).sequence() < cut[partition]) {
+                    satisfiedCount = 0;
+                }
                 isShortened |= satisfiedCount < counts[partition];
                 counts[partition] = satisfiedCount;
             }

@@ -9,6 +9,6 @@ public interface Upstream {
 
     void sendInventory(StreamId stream, byte[] inventory);
 
-    /** Replaces the stream's subscription with a new one. */
+    /** Replaces the stream with a new one. */
     void resubscribe(StreamId stream);
 }

@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.engine.stream;
 
 /**
- * Names the candidate stream from one leadership of a partition to one subscription of a zone. A coordinator numbers
- * its subscriptions in rising order, so a higher term, and then a higher subscription, marks a newer stream.
+ * Names the candidate stream from one replica of a partition to one subscription of a zone. A coordinator numbers both
+ * in rising order, so a higher number, and then a higher subscription, marks a newer stream.
  */
-public record StreamId(int partition, long term, long subscription) {
+public record StreamId(int partition, long number, long subscription) {
     public boolean isNewerThan(StreamId other) {
-        return term != other.term ? term > other.term : subscription > other.subscription;
+        return number != other.number ? number > other.number : subscription > other.subscription;
     }
 }

@@ -49,7 +49,7 @@ final class CandidateMemory {
         usedBytes = sizes.getSum() + (long) (COPY_SHARE_OF_LARGEST_ENGINE * Math.max(0, sizes.getMax()));
     }
 
-    /** The usage of one leadership. */
+    /** The usage of one engine. */
     final class Account implements PrunerBudget {
         private long engineBytes;
 

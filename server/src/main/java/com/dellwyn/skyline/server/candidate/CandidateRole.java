@@ -1,12 +1,16 @@
 package com.dellwyn.skyline.server.candidate;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.server.partition.PartitionObserver;
 import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
 import com.dellwyn.skyline.server.proto.FilterDifference;
+import com.dellwyn.skyline.server.proto.ReplicaProgress;
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.StreamInventory;
+import com.dellwyn.skyline.server.proto.StreamRequest;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.HeapCorrection;
@@ -14,6 +18,8 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.BacklogBudget;
 import com.dellwyn.skyline.server.transport.BoundedSender;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.grpc.BindableService;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -23,36 +29,65 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Streams the candidates of the partitions that this node leads to the zones that subscribed to this node. */
+/**
+ * Streams the candidates of this node's replicas to the zones that request them, whoever leads. A replica has an engine only
+ * while it has a stream.
+ */
 public final class CandidateRole implements PartitionObserver, AutoCloseable {
     private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(100);
     private static final long MIN_RESTART_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MAX_RESTART_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
     private static final Logger LOG = LoggerFactory.getLogger(CandidateRole.class);
 
-    private final Leadership.Services services;
+    private final PartitionStreams.Services services;
     private final BacklogBudget backlog;
-    private final Map<Integer, Leadership> leaderships = new ConcurrentHashMap<>();
+    private final Map<Integer, ReadyReplica> replicas = new ConcurrentHashMap<>();
 
-    /** Guarded by this, so that every leadership learns of each subscription exactly once. */
+    /** Guarded by this, like the following fields, so that every engine learns of each stream exactly once. */
     private final Map<Subscription, SubscribedZone> subscriptions = new LinkedHashMap<>();
 
-    /** The latest restart of each partition after a failure. Guarded by this. */
+    private final SetMultimap<Integer, Subscription> streamsByPartition = LinkedHashMultimap.create();
+
+    /** The latest restart of each partition after a failure. */
     private final Map<Integer, Restart> restarts = new HashMap<>();
+
+    /** The last id of an engine or a stream. */
+    private long lastId;
 
     /** All partitions of this node share the filters. */
     private record SubscribedZone(ZoneKey key, AtomicReference<FilterSet> filters) {}
 
     private record Restart(long timeNs, long delayNs) {}
+
+    private static final class ReadyReplica {
+        final Consumer<StateReader> stateSource;
+        volatile long closedEpoch;
+        volatile @Nullable PartitionStreams engine;
+        boolean isStarting;
+
+        ReadyReplica(Consumer<StateReader> stateSource) {
+            this.stateSource = stateSource;
+        }
+
+        void stopEngine() {
+            PartitionStreams stopped = engine;
+            engine = null;
+            if (stopped != null) {
+                stopped.stop();
+            }
+        }
+    }
 
     /** Creates a role that has the heap to itself. */
     public CandidateRole(NodeRuntime runtime, ScheduledExecutorService enginePool, MeterRegistry registry) {
@@ -66,7 +101,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         ScheduledExecutorService timer =
                 runtime.getCoreCount() == 1 ? enginePool : runtime.createScheduler("peer-coalescer");
         backlog = new BacklogBudget(runtime.getMaxHeapBytes());
-        services = new Leadership.Services(
+        services = new PartitionStreams.Services(
                 runtime,
                 enginePool,
                 timer,
@@ -76,11 +111,11 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         TaskGuard.repeatTask(timer, IDLE_CHECK_INTERVAL, () -> {
             long maxIdleNs =
                     2 * runtime.getTickSchedule().getEpochTick().period().toNanos();
-            leaderships.values().forEach(leadership -> leadership.requestTickIfIdle(maxIdleNs));
+            listEngines().forEach(engine -> engine.requestTickIfIdle(maxIdleNs));
         });
     }
 
-    /** Returns the heap that the engines of the led partitions need. Does not block. */
+    /** Returns the heap that the engines need. Does not block. */
     public long getUsedBytes() {
         return services.memory().getUsedBytes();
     }
@@ -97,80 +132,111 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         });
     }
 
-    /** See {@code PartitionLoad.starved}. Returns false unless this node leads {@code partition}. */
+    /** See {@code PartitionLoad.starved}. Returns false unless this node streams {@code partition}. */
     public boolean isStarved(int partition) {
-        Leadership leadership = leaderships.get(partition);
-        return leadership != null && leadership.isStarved();
+        PartitionStreams engine = findEngine(partition);
+        return engine != null && engine.isStarved();
+    }
+
+    /** Returns the backlog of each engine that has built its certificates. */
+    public List<Backlog> measureBacklogs() {
+        return listEngines().stream()
+                .filter(PartitionStreams::hasSealed)
+                .map(engine -> engine.backlog.measureBacklog())
+                .toList();
     }
 
     @Override
-    public synchronized void onLeadershipAcquired(
-            int partition,
-            long term,
-            long sequence,
-            byte[] @Nullable [] records,
-            Map<Integer, Long> dependencies,
-            Runnable restart) {
-        Leadership previous = leaderships.get(partition);
-        if (previous != null && previous.getTerm() == term) {
-            closeAllStreams();
-        }
-        onLeadershipLost(partition);
-        Leadership leadership = new Leadership(
-                partition,
-                term,
-                sequence,
-                records,
-                dependencies,
-                services,
-                failure -> scheduleRestart(partition, failure, restart));
-        subscriptions.forEach((subscription, zone) -> startStream(leadership, subscription, zone));
-        leaderships.put(partition, leadership);
-        // Every cut waits for the certificates that the first tick builds.
-        leadership.requestTick();
+    public synchronized void onReplicaReady(int partition, Consumer<StateReader> stateSource) {
+        onReplicaUnready(partition);
+        replicas.put(partition, new ReadyReplica(stateSource));
+        requestEngine(partition);
     }
 
     @Override
     public void onEntryApplied(
             int partition, long sequence, int[] slots, byte[] @Nullable [] records, Map<Integer, Long> dependencies) {
-        Leadership leadership = leaderships.get(partition);
-        if (leadership != null) {
-            leadership.addEntry(sequence, slots, records, dependencies);
+        PartitionStreams engine = findEngine(partition);
+        if (engine != null) {
+            engine.addEntry(sequence, slots, records, dependencies);
         }
     }
 
     @Override
     public void onEpochClosed(int partition, long epoch) {
-        Leadership leadership = leaderships.get(partition);
-        if (leadership != null) {
-            leadership.closeEpoch(epoch);
+        ReadyReplica replica = replicas.get(partition);
+        if (replica != null) {
+            replica.closedEpoch = epoch;
+            PartitionStreams engine = replica.engine;
+            if (engine != null) {
+                engine.closeEpoch(epoch);
+            }
         }
     }
 
-    /** Returns the backlog of each led partition that has built its certificates. */
-    public List<Backlog> measureBacklogs() {
-        return leaderships.values().stream()
-                .filter(Leadership::hasSealed)
-                .map(leadership -> leadership.backlog.measureBacklog())
-                .toList();
-    }
-
     @Override
-    public void onLeadershipLost(int partition) {
-        Leadership leadership = leaderships.remove(partition);
-        if (leadership != null) {
-            leadership.stop();
+    public synchronized void onReplicaUnready(int partition) {
+        ReadyReplica replica = replicas.remove(partition);
+        if (replica != null) {
+            replica.stopEngine();
         }
     }
 
     @Override
     public void close() {
-        leaderships.keySet().forEach(this::onLeadershipLost);
+        replicas.keySet().forEach(this::onReplicaUnready);
         services.coalescingTimer().shutdown();
     }
 
+    private @Nullable PartitionStreams findEngine(int partition) {
+        ReadyReplica replica = replicas.get(partition);
+        return replica == null ? null : replica.engine;
+    }
+
+    private List<PartitionStreams> listEngines() {
+        return replicas.values().stream()
+                .map(replica -> replica.engine)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private synchronized void requestEngine(int partition) {
+        ReadyReplica replica = replicas.get(partition);
+        if (replica != null
+                && replica.engine == null
+                && !replica.isStarting
+                && streamsByPartition.containsKey(partition)) {
+            replica.isStarting = true;
+            replica.stateSource.accept((sequence, records, dependencies) ->
+                    startEngine(partition, replica, sequence, records, dependencies));
+        }
+    }
+
+    private synchronized void startEngine(
+            int partition,
+            ReadyReplica replica,
+            long sequence,
+            byte[] @Nullable [] records,
+            Map<Integer, Long> dependencies) {
+        replica.isStarting = false;
+        if (replica.equals(replicas.get(partition)) && streamsByPartition.containsKey(partition)) {
+            PartitionStreams engine = new PartitionStreams(
+                    partition,
+                    ++lastId,
+                    sequence,
+                    records,
+                    dependencies,
+                    services,
+                    failure -> scheduleRestart(partition, replica, failure));
+            streamsByPartition.get(partition).forEach(subscription -> announceStream(engine, subscription));
+            replica.engine = engine;
+            engine.requestTick();
+        }
+    }
+
     /** The delay doubles while failures follow their restarts closely, since each restart builds all certificates. */
-    private synchronized void scheduleRestart(int partition, Throwable failure, Runnable restart) {
+    private synchronized void scheduleRestart(int partition, ReadyReplica replica, Throwable failure) {
+        replica.stopEngine();
         long nowNs = services.runtime().getMonotonicNs();
         Restart previous = restarts.get(partition);
         long delayNs = previous == null || nowNs - previous.timeNs() > MAX_RESTART_DELAY_NS
@@ -183,32 +249,42 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
                 partition,
                 TimeUnit.NANOSECONDS.toMillis(delayNs),
                 failure);
-        TaskGuard.scheduleTask(services.pool(), delayNs, restart);
-    }
-
-    /**
-     * A stream is named by its term and subscription, so a restart within a term needs new subscriptions. Coordinators
-     * make them when their calls end. The feedback for the failed streams then matches no subscription.
-     */
-    private void closeAllStreams() {
-        for (Subscription subscription : List.copyOf(subscriptions.keySet())) {
-            subscription.sender().close(Status.UNAVAILABLE.withDescription("a partition restarted its streams"));
-            unsubscribe(subscription);
-        }
+        TaskGuard.scheduleTask(services.pool(), delayNs, () -> requestEngine(partition));
     }
 
     private synchronized void subscribe(Subscription subscription, ZoneKey key) {
-        if (subscription.sender().isClosed()) {
-            return;
+        if (!subscription.sender().isClosed()) {
+            subscriptions.put(subscription, new SubscribedZone(key, new AtomicReference<>(FilterSet.EMPTY)));
         }
-        SubscribedZone zone = new SubscribedZone(key, new AtomicReference<>(FilterSet.EMPTY));
-        subscriptions.put(subscription, zone);
-        leaderships.values().forEach(leadership -> startStream(leadership, subscription, zone));
+    }
+
+    private synchronized void startStream(Subscription subscription, int partition) {
+        if (subscriptions.containsKey(subscription)) {
+            streamsByPartition.put(partition, subscription);
+            PartitionStreams engine = findEngine(partition);
+            if (engine == null) {
+                requestEngine(partition);
+            } else {
+                announceStream(engine, subscription);
+            }
+        }
+    }
+
+    private synchronized void stopStream(Subscription subscription, int partition) {
+        ReadyReplica replica = replicas.get(partition);
+        if (streamsByPartition.remove(partition, subscription) && replica != null) {
+            PartitionStreams engine = replica.engine;
+            if (!streamsByPartition.containsKey(partition)) {
+                replica.stopEngine();
+            } else if (engine != null) {
+                engine.unsubscribe(subscription);
+            }
+        }
     }
 
     private synchronized void unsubscribe(Subscription subscription) {
         subscriptions.remove(subscription);
-        leaderships.values().forEach(leadership -> leadership.unsubscribe(subscription));
+        List.copyOf(streamsByPartition.keySet()).forEach(partition -> stopStream(subscription, partition));
     }
 
     private synchronized void unsubscribeAll(BoundedSender<SealedBatches> sender) {
@@ -222,8 +298,9 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         return subscriptions.get(subscription);
     }
 
-    private static void startStream(Leadership leadership, Subscription subscription, SubscribedZone zone) {
-        leadership.subscribe(subscription, zone.key(), zone.filters()::get);
+    private void announceStream(PartitionStreams engine, Subscription subscription) {
+        SubscribedZone zone = requireNonNull(subscriptions.get(subscription));
+        engine.subscribe(subscription, ++lastId, zone.key(), zone.filters()::get);
     }
 
     private final class CommandReceiver implements StreamObserver<SubscriptionCommands> {
@@ -239,6 +316,14 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
                     .forEach(command ->
                             subscribe(new Subscription(sender, command.getSubscription()), command.getZone()));
             commands.getUnsubscribeList().forEach(id -> unsubscribe(new Subscription(sender, id)));
+            for (StreamRequest request : commands.getRequestsList()) {
+                Subscription subscription = new Subscription(sender, request.getSubscription());
+                if (request.getStops()) {
+                    stopStream(subscription, request.getPartition());
+                } else {
+                    startStream(subscription, request.getPartition());
+                }
+            }
             for (FilterDifference filters : commands.getFiltersList()) {
                 SubscribedZone zone = findZone(new Subscription(sender, filters.getSubscription()));
                 if (zone != null) {
@@ -248,10 +333,15 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
                 }
             }
             for (StreamInventory inventory : commands.getInventoriesList()) {
-                Leadership leadership = leaderships.get(inventory.getPartition());
-                if (leadership != null && leadership.getTerm() == inventory.getTerm()) {
-                    leadership.submitInventory(new Subscription(sender, inventory.getSubscription()), inventory);
+                PartitionStreams engine = findEngine(inventory.getPartition());
+                if (engine != null) {
+                    engine.submitInventory(new Subscription(sender, inventory.getSubscription()), inventory);
                 }
+            }
+            if (commands.getRequestsProgress()) {
+                ReplicaProgress.Builder progress = ReplicaProgress.newBuilder();
+                replicas.forEach((partition, replica) -> progress.putClosedEpochs(partition, replica.closedEpoch));
+                sender.send(SealedBatches.newBuilder().setProgress(progress).build());
             }
         }
 

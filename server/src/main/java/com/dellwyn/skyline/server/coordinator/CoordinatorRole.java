@@ -47,7 +47,7 @@ public final class CoordinatorRole implements AutoCloseable {
         this.services = services;
         MeterRegistry registry = services.meters();
         timer = services.runtime().createUrgentScheduler("coordinator-timer");
-        links = new PartitionLinks(services.channels(), services.runtime(), timer);
+        links = new PartitionLinks(services, timer);
         zones = new ZoneRegistry(services, links, standbyLimitBytes);
         Gauge.builder("skyline.standby.zones", zones.getStandbys()::countReadyStandbys)
                 .register(registry);
@@ -110,7 +110,6 @@ public final class CoordinatorRole implements AutoCloseable {
         streams.removeIf(AnswerStream::releaseIfEnded);
         ClusterView view = services.views().get();
         zones.reconcile(view);
-        links.reconcile(view);
         HeapReserve.INSTANCE.setTargetBytes(
                 TAKEOVER_BYTES_PER_TRUCK * zones.getStandbys().countTakeoverTrucks());
         if (isTrimming.compareAndSet(false, true)) {

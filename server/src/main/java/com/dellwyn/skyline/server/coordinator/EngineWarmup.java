@@ -189,7 +189,7 @@ public final class EngineWarmup implements Upstream {
         subscription++;
         filters = FilterSet.EMPTY;
         for (StreamId stream : streams) {
-            subscribeZone(sources.get(stream.partition()), stream.partition(), stream.term());
+            subscribeZone(sources.get(stream.partition()), stream.partition(), stream.number());
             sources.get(stream.partition()).unsubscribe(stream);
         }
     }

@@ -6,36 +6,73 @@ import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
 import com.dellwyn.skyline.server.proto.SealedBatches;
+import com.dellwyn.skyline.server.proto.StreamInventory;
+import com.dellwyn.skyline.server.proto.StreamRequest;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
 import com.dellwyn.skyline.server.proto.ZoneSubscription;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.stub.CallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.util.Collection;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** One call from this coordinator to a node with partitions. It carries a subscription for each zone. Thread-safe. */
+/**
+ * One call from this coordinator to a node with partitions. It carries a subscription for each zone, and the streams that
+ * those request. Thread-safe.
+ */
 final class PartitionLink implements StreamObserver<SealedBatches> {
-    private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long PROBE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private final LongSupplier subscriptionIds;
-    private final Map<Long, ZoneFeed> zones = new ConcurrentHashMap<>();
+    /** The stream numbers that each request has for its announcements, of which a restarted engine sends another. */
+    private static final long NUMBERS_PER_REQUEST = 1 << 20;
+
+    private static final class Stream {
+        final ZoneFeed zone;
+
+        /** Supersedes the streams of all earlier requests, also on other links. */
+        StreamId id;
+
+        /** Those of the last announcement, or 0 before the first. */
+        long engineId;
+
+        long remoteId;
+
+        Stream(ZoneFeed zone, StreamId id) {
+            this.zone = zone;
+            this.id = id;
+        }
+    }
+
+    final int nodeId;
+
+    private final LongSupplier ids;
+    private final Map<ZoneFeed, Long> subscriptions = new HashMap<>();
+
+    /** By partition and subscription. */
+    private final Table<Integer, Long, Stream> streams = HashBasedTable.create();
+
+    private final Int2LongMap closedEpochs = new Int2LongOpenHashMap();
     private final CallStreamObserver<SubscriptionCommands> commands;
+    private final SubscriptionCommands.Builder unsentRequests = SubscriptionCommands.newBuilder();
     private final SubscriptionCommands.Builder unsentFeedback = SubscriptionCommands.newBuilder();
     private volatile boolean isClosed;
-    private volatile boolean hasNewBatch;
+    private boolean isProbePending;
     private long probeNs;
 
-    PartitionLink(Channel channel, LongSupplier subscriptionIds, long nowNs) {
-        probeNs = nowNs;
-        this.subscriptionIds = subscriptionIds;
+    /** {@code ids} returns rising numbers for all links of the coordinator. */
+    PartitionLink(int nodeId, Channel channel, LongSupplier ids) {
+        this.nodeId = nodeId;
+        this.ids = ids;
         commands = (CallStreamObserver<SubscriptionCommands>)
                 CandidatesGrpc.newStub(channel).streamCandidates(this);
     }
@@ -44,64 +81,82 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
         return isClosed;
     }
 
-    /**
-     * A peer that has lost power closes no connection, and its next process answers pings. Only a write ends such a
-     * half-open call before the keep-alive timeout, so this sends an empty message if none has arrived since the last probe.
-     */
-    synchronized void probeIfSilent(long nowNs) {
-        if (nowNs - probeNs >= PROBE_INTERVAL_NS) {
-            probeNs = nowNs;
-            if (!hasNewBatch) {
-                send(SubscriptionCommands.newBuilder());
-            }
-            hasNewBatch = false;
+    /** Returns the last epoch that the node's replica of {@code partition} is known to have closed, or 0. */
+    synchronized long getClosedEpoch(int partition) {
+        return closedEpochs.get(partition);
+    }
+
+    /** Forgets the closed epoch of {@code partition}, unless a stream keeps it current. */
+    synchronized void forgetProbedEpoch(int partition) {
+        if (!streams.containsRow(partition)) {
+            closedEpochs.remove(partition);
         }
     }
 
-    synchronized void subscribe(Collection<ZoneFeed> newZones) {
-        SubscriptionCommands.Builder message = SubscriptionCommands.newBuilder();
-        for (ZoneFeed zone : newZones) {
-            long id = subscriptionIds.getAsLong();
-            zones.put(id, zone);
-            message.addSubscribe(
-                    ZoneSubscription.newBuilder().setSubscription(id).setZone(zone.getKey()));
+    /** Asks for the closed epochs of the node's replicas. The write also ends a call that a power loss has left half-open. */
+    synchronized void probeProgress(long nowNs) {
+        if (!isProbePending || nowNs - probeNs >= PROBE_TIMEOUT_NS) {
+            isProbePending = true;
+            probeNs = nowNs;
+            unsentRequests.setRequestsProgress(true);
         }
-        send(message);
+    }
+
+    synchronized void startStream(ZoneFeed zone, int partition) {
+        long subscription = subscriptions.computeIfAbsent(zone, _ -> {
+            long id = ids.getAsLong();
+            unsentRequests.addSubscribe(
+                    ZoneSubscription.newBuilder().setSubscription(id).setZone(zone.getKey()));
+            return id;
+        });
+        StreamId id = new StreamId(partition, ids.getAsLong() * NUMBERS_PER_REQUEST, subscription);
+        streams.put(partition, subscription, new Stream(zone, id));
+        unsentRequests.addRequests(
+                StreamRequest.newBuilder().setSubscription(subscription).setPartition(partition));
+    }
+
+    synchronized void stopStream(ZoneFeed zone, int partition) {
+        Long subscription = subscriptions.get(zone);
+        if (subscription != null && streams.remove(partition, subscription) != null) {
+            unsentRequests.addRequests(StreamRequest.newBuilder()
+                    .setSubscription(subscription)
+                    .setPartition(partition)
+                    .setStops(true));
+        }
+    }
+
+    synchronized boolean isAnnounced(ZoneFeed zone, int partition) {
+        Stream stream = streams.get(partition, subscriptions.get(zone));
+        return stream != null && stream.engineId > 0;
     }
 
     synchronized void unsubscribe(ZoneFeed zone) {
-        zones.forEach((id, subscribed) -> {
-            if (subscribed.equals(zone)) {
-                zones.remove(id);
-                send(SubscriptionCommands.newBuilder().addUnsubscribe(id));
-            }
-        });
-    }
-
-    /** Replaces the subscription with {@code id}, if it is one of this link's. */
-    synchronized void resubscribe(long id) {
-        ZoneFeed zone = zones.remove(id);
-        if (zone != null) {
-            subscribe(List.of(zone));
-            send(SubscriptionCommands.newBuilder().addUnsubscribe(id));
+        Long subscription = subscriptions.remove(zone);
+        if (subscription != null) {
+            streams.column(subscription).clear();
+            unsentRequests.addUnsubscribe(subscription);
         }
     }
 
-    /** Queues the feedback that is for this link's subscriptions. */
+    /** Queues the feedback that is for this link's subscriptions. The inventories name their streams as the zone does. */
     synchronized void addFeedback(SubscriptionCommands feedback) {
         feedback.getFiltersList().stream()
-                .filter(filters -> zones.containsKey(filters.getSubscription()))
+                .filter(filters -> subscriptions.containsValue(filters.getSubscription()))
                 .forEach(unsentFeedback::addFilters);
-        feedback.getInventoriesList().stream()
-                .filter(inventory -> zones.containsKey(inventory.getSubscription()))
-                .forEach(unsentFeedback::addInventories);
+        for (StreamInventory inventory : feedback.getInventoriesList()) {
+            Stream stream = streams.get(inventory.getPartition(), inventory.getSubscription());
+            if (stream != null && stream.id.number() == inventory.getStreamId()) {
+                unsentFeedback.addInventories(inventory.toBuilder().setStreamId(stream.remoteId));
+            }
+        }
     }
 
-    synchronized void flushFeedback() {
-        if (unsentFeedback.getFiltersCount() + unsentFeedback.getInventoriesCount() > 0) {
-            send(unsentFeedback);
-            unsentFeedback.clear();
-        }
+    void flushRequests() {
+        flushCommands(unsentRequests);
+    }
+
+    void flushFeedback() {
+        flushCommands(unsentFeedback);
     }
 
     synchronized void close() {
@@ -113,27 +168,8 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
 
     @Override
     public void onNext(SealedBatches sealed) {
-        hasNewBatch = true;
-        Map<Long, ZoneBatch> batches = new HashMap<>();
-        sealed.getBatchesList().forEach(batch -> batches.put(batch.getSubscription(), batch));
-        zones.forEach((id, zone) -> {
-            ZoneBatch batch = batches.getOrDefault(id, ZoneBatch.getDefaultInstance());
-            if (batch.getOmittedBytes() > 0) {
-                zone.onSnapshotOmitted(batch.getOmittedBytes());
-                return;
-            }
-            zone.receiveBatch(new CandidateBatch(
-                    new StreamId(sealed.getPartition(), sealed.getTerm(), id),
-                    getKind(batch),
-                    sealed.getSequence(),
-                    batch.getGeneration(),
-                    batch.getDependenciesCount() == 0 ? Map.of() : batch.getDependenciesMap(),
-                    batch.getChanges().isEmpty()
-                            ? SlotChanges.NONE
-                            : batch.getChanges().toByteArray(),
-                    sealed.getEpoch(),
-                    sealed.getClosesEpoch()));
-        });
+        // The zones take locks of their own.
+        routeBatches(sealed).forEach(Runnable::run);
     }
 
     @Override
@@ -146,6 +182,52 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
         isClosed = true;
     }
 
+    private synchronized List<Runnable> routeBatches(SealedBatches sealed) {
+        if (sealed.hasProgress()) {
+            isProbePending = false;
+            closedEpochs.clear();
+            closedEpochs.putAll(sealed.getProgress().getClosedEpochsMap());
+            return List.of();
+        }
+        if (sealed.getClosesEpoch()) {
+            closedEpochs.mergeLong(sealed.getPartition(), sealed.getEpoch(), Math::max);
+        }
+        Map<Long, ZoneBatch> batches = new HashMap<>();
+        sealed.getBatchesList().forEach(batch -> batches.put(batch.getSubscription(), batch));
+        List<Runnable> deliveries = new ArrayList<>();
+        streams.row(sealed.getPartition()).forEach((subscription, stream) -> {
+            ZoneBatch batch = batches.getOrDefault(subscription, ZoneBatch.getDefaultInstance());
+            if (getKind(batch) == Kind.ANNOUNCEMENT && sealed.getEngineId() >= stream.engineId) {
+                stream.engineId = sealed.getEngineId();
+                stream.remoteId = batch.getStreamId();
+                stream.id = new StreamId(sealed.getPartition(), stream.id.number() + 1, subscription);
+            }
+            if (sealed.getEngineId() == stream.engineId) {
+                StreamId id = stream.id;
+                deliveries.add(() -> deliverBatch(stream.zone, id, sealed, batch));
+            }
+        });
+        return deliveries;
+    }
+
+    private static void deliverBatch(ZoneFeed zone, StreamId id, SealedBatches sealed, ZoneBatch batch) {
+        if (batch.getOmittedBytes() > 0) {
+            zone.onSnapshotOmitted(batch.getOmittedBytes());
+            return;
+        }
+        zone.receiveBatch(new CandidateBatch(
+                id,
+                getKind(batch),
+                sealed.getSequence(),
+                batch.getGeneration(),
+                batch.getDependenciesCount() == 0 ? Map.of() : batch.getDependenciesMap(),
+                batch.getChanges().isEmpty()
+                        ? SlotChanges.NONE
+                        : batch.getChanges().toByteArray(),
+                sealed.getEpoch(),
+                sealed.getClosesEpoch()));
+    }
+
     private static Kind getKind(ZoneBatch batch) {
         return switch (batch.getKind()) {
             case KIND_ANNOUNCEMENT -> Kind.ANNOUNCEMENT;
@@ -156,9 +238,11 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
         };
     }
 
-    private synchronized void send(SubscriptionCommands.Builder message) {
-        if (!isClosed) {
-            commands.onNext(message.build());
+    private synchronized void flushCommands(SubscriptionCommands.Builder unsent) {
+        SubscriptionCommands message = unsent.build();
+        unsent.clear();
+        if (!isClosed && message.getSerializedSize() > 0) {
+            commands.onNext(message);
         }
     }
 }

@@ -1,27 +1,35 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
+import com.dellwyn.skyline.server.runtime.EpochClock;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import com.dellwyn.skyline.server.transport.PeerChannels;
+import io.grpc.Channel;
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Subscribes every zone to every node that hosts a partition. Whichever leads a partition then streams it, so a
- * coordinator needs no leader discovery. Thread-safe.
+ * Connects each zone to one replica of every partition: the first in the view's order that does not lag. While a zone reads
+ * another, or its source has closed no recent epoch, all replicas of that partition are probed and compared. Thread-safe.
  */
 final class PartitionLinks {
     /** A gateway repeats its request several times within this time. */
@@ -30,58 +38,62 @@ final class PartitionLinks {
     /** After an isolation, the gateways return their queries to the zones' owners within this time. */
     private static final long ISOLATION_VALIDITY_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
+    /** A source that has closed no epoch for this many ticks is compared with the other replicas. */
+    private static final int MAX_SILENT_TICKS = 3;
+
+    /** The replica from which one zone reads one partition. */
+    private static final class Source {
+        final ZoneFeed zone;
+        List<Integer> preferredIds = List.of();
+
+        @Nullable
+        PartitionLink link;
+
+        /** Is read until {@code link} has announced its stream. */
+        @Nullable
+        PartitionLink previousLink;
+
+        Source(ZoneFeed zone) {
+            this.zone = zone;
+        }
+    }
+
     private record FailedProbe(List<Integer> nodeIds, long timeNs) {}
 
+    private final int localNodeId;
+    private final Supplier<ClusterView> views;
+    private final Counter switchCounter;
     private final PeerChannels channels;
     private final NodeRuntime runtime;
     private final ScheduledExecutorService timer;
     private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
-    private final AtomicLong lastSubscriptionId = new AtomicLong();
+    private final AtomicLong lastId = new AtomicLong();
     private final Map<Integer, PartitionLink> links = new ConcurrentHashMap<>();
-    private final Set<ZoneFeed> zones = new LinkedHashSet<>();
+    private final Map<ZoneFeed, List<Source>> sourcesByZone = new LinkedHashMap<>();
+    private final Map<Integer, ReplicaComparison> comparisons = new HashMap<>();
     private final Set<Integer> nodeIds = new HashSet<>();
     private volatile @Nullable FailedProbe latestFailure;
     private long viewVersion = -1;
     private long isolationEndNs;
 
-    PartitionLinks(PeerChannels channels, NodeRuntime runtime, ScheduledExecutorService timer) {
+    PartitionLinks(ZoneServices services, ScheduledExecutorService timer) {
         this.timer = timer;
-        this.runtime = runtime;
-        this.channels = channels;
+        localNodeId = services.nodeId();
+        views = services.views();
+        runtime = services.runtime();
+        channels = services.channels();
+        switchCounter = services.meters().counter("skyline.candidate.source.changes");
         isolationEndNs = runtime.getMonotonicNs();
-    }
-
-    /** Opens the links that are missing or broken, and closes those to nodes that no longer host a partition. */
-    synchronized void reconcile(ClusterView view) {
-        if (view.getVersion() != viewVersion) {
-            viewVersion = view.getVersion();
-            nodeIds.clear();
-            for (int partition = 0; partition < view.getPartitionCount(); partition++) {
-                nodeIds.addAll(view.getReplicaNodeIds(partition));
-            }
-        }
-        links.forEach((nodeId, link) -> {
-            if (link.isClosed() || !nodeIds.contains(nodeId)) {
-                link.close();
-                links.remove(nodeId);
-            }
-        });
-        for (int nodeId : nodeIds) {
-            if (!zones.isEmpty() && !links.containsKey(nodeId)) {
-                PartitionLink link = new PartitionLink(
-                        channels.getChannel(nodeId, PeerChannels.Lane.BULK),
-                        lastSubscriptionId::incrementAndGet,
-                        runtime.getMonotonicNs());
-                links.put(nodeId, link);
-                link.subscribe(zones);
-            }
-        }
+        TaskGuard.repeatWhile(
+                timer,
+                () -> runtime.getTickSchedule().getEpochTick().computeDelayNanos(runtime),
+                () -> true,
+                this::reviewSources);
     }
 
     /** Returns those of {@code leaderIds} that are unreachable, and probes their links. Call it repeatedly while cuts lag. */
     List<Integer> probeNodes(List<Integer> leaderIds) {
         long nowNs = runtime.getMonotonicNs();
-        leaderIds.stream().map(links::get).filter(Objects::nonNull).forEach(link -> link.probeIfSilent(nowNs));
         List<Integer> unreachableIds =
                 leaderIds.stream().filter(channels.getLiveness()::isUnreachable).toList();
         if (!unreachableIds.isEmpty()) {
@@ -109,18 +121,26 @@ final class PartitionLinks {
         return nowNs - isolationEndNs < 0;
     }
 
+    /** Its streams start at the next tick. */
     synchronized void subscribe(ZoneFeed zone) {
-        zones.add(zone);
-        links.values().forEach(link -> link.subscribe(List.of(zone)));
+        sourcesByZone.put(zone, new ArrayList<>());
+        viewVersion = -1;
     }
 
     synchronized void unsubscribe(ZoneFeed zone) {
-        zones.remove(zone);
-        links.values().forEach(link -> link.unsubscribe(zone));
+        sourcesByZone.remove(zone);
+        for (PartitionLink link : links.values()) {
+            link.unsubscribe(zone);
+            link.flushRequests();
+        }
     }
 
-    void resubscribe(long subscriptionId) {
-        links.values().forEach(link -> link.resubscribe(subscriptionId));
+    synchronized void restartStream(ZoneFeed zone, int partition) {
+        List<Source> sources = sourcesByZone.get(zone);
+        PartitionLink link = sources == null ? null : sources.get(partition).link;
+        if (link != null) {
+            link.startStream(zone, partition);
+        }
     }
 
     /** Partitions use filters only at a seal, so the filters of all zones can share a message just before it. */
@@ -142,5 +162,102 @@ final class PartitionLinks {
 
     void close() {
         links.values().forEach(PartitionLink::close);
+    }
+
+    private synchronized void reviewSources() {
+        ClusterView view = views.get();
+        if (view.getVersion() != viewVersion) {
+            applyView(view);
+        }
+        for (int nodeId : nodeIds) {
+            if (!sourcesByZone.isEmpty() && !links.containsKey(nodeId)) {
+                Channel channel = channels.getChannel(nodeId, PeerChannels.Lane.BULK);
+                links.put(nodeId, new PartitionLink(nodeId, channel, lastId::incrementAndGet));
+            }
+        }
+        for (int partition = 0; partition < view.getPartitionCount(); partition++) {
+            reviewPartition(partition, view.getReplicaNodeIds(partition));
+        }
+        links.values().forEach(PartitionLink::flushRequests);
+        links.values().removeIf(PartitionLink::isClosed);
+    }
+
+    private void applyView(ClusterView view) {
+        viewVersion = view.getVersion();
+        nodeIds.clear();
+        for (int partition = 0; partition < view.getPartitionCount(); partition++) {
+            nodeIds.addAll(view.getReplicaNodeIds(partition));
+            for (Map.Entry<ZoneFeed, List<Source>> zone : sourcesByZone.entrySet()) {
+                List<Source> sources = zone.getValue();
+                if (partition == sources.size()) {
+                    sources.add(new Source(zone.getKey()));
+                }
+                sources.get(partition).preferredIds =
+                        view.findStreamSourceIds(partition, zone.getKey().getKey(), localNodeId);
+            }
+        }
+        links.values().stream().filter(link -> !nodeIds.contains(link.nodeId)).forEach(PartitionLink::close);
+    }
+
+    private void reviewPartition(int partition, List<Integer> replicaIds) {
+        Tick tick = runtime.getTickSchedule().getEpochTick();
+        long epochsPerTick = tick.period().dividedBy(EpochClock.EPOCH_DURATION);
+        long minEpoch = (tick.countPeriods(runtime) - MAX_SILENT_TICKS) * epochsPerTick;
+        List<Source> sources =
+                sourcesByZone.values().stream().map(all -> all.get(partition)).toList();
+        if (sources.stream().allMatch(source -> isSettled(source, partition, minEpoch))) {
+            comparisons.remove(partition);
+            return;
+        }
+        Map<Integer, Long> closedEpochs = new HashMap<>();
+        for (int nodeId : replicaIds) {
+            PartitionLink link = links.get(nodeId);
+            if (link != null && !link.isClosed()) {
+                if (!comparisons.containsKey(partition)) {
+                    link.forgetProbedEpoch(partition);
+                }
+                closedEpochs.put(nodeId, link.getClosedEpoch(partition));
+                link.probeProgress(runtime.getMonotonicNs());
+            }
+        }
+        ReplicaComparison comparison = comparisons.computeIfAbsent(partition, _ -> new ReplicaComparison());
+        comparison.recordRound(closedEpochs, epochsPerTick);
+        for (Source source : sources) {
+            PartitionLink current = source.link;
+            comparison
+                    .selectSource(
+                            source.preferredIds,
+                            current == null || current.isClosed()
+                                    ? OptionalInt.empty()
+                                    : OptionalInt.of(current.nodeId))
+                    .ifPresent(nodeId -> connectSource(source, partition, requireNonNull(links.get(nodeId))));
+        }
+    }
+
+    private static boolean isSettled(Source source, int partition, long minEpoch) {
+        PartitionLink link = source.link;
+        return link != null
+                && source.previousLink == null
+                && !link.isClosed()
+                && source.preferredIds.indexOf(link.nodeId) == 0
+                && link.getClosedEpoch(partition) >= minEpoch;
+    }
+
+    private void connectSource(Source source, int partition, PartitionLink link) {
+        PartitionLink current = source.link;
+        if (current != null && current.isAnnounced(source.zone, partition)) {
+            if (source.previousLink != null) {
+                source.previousLink.stopStream(source.zone, partition);
+            }
+            source.previousLink = link.equals(current) ? null : current;
+        } else if (current != null && !link.equals(current)) {
+            current.stopStream(source.zone, partition);
+        }
+        if (!link.equals(current)) {
+            switchCounter.increment(current == null ? 0 : 1);
+            source.previousLink = link.equals(source.previousLink) ? null : source.previousLink;
+            source.link = link;
+            link.startStream(source.zone, partition);
+        }
     }
 }

@@ -119,14 +119,14 @@ final class ZoneFeed implements Upstream {
         feedback.addInventories(StreamInventory.newBuilder()
                 .setSubscription(stream.subscription())
                 .setPartition(stream.partition())
-                .setTerm(stream.term())
+                .setStreamId(stream.number())
                 .setMaxSnapshotBytes(memory.computeMaxBatchBytes())
                 .setEntries(UnsafeByteOperations.unsafeWrap(inventory)));
     }
 
     @Override
     public void resubscribe(StreamId stream) {
-        links.resubscribe(stream.subscription());
+        links.restartStream(this, stream.partition());
     }
 
     void deliverBatches(ZoneAssembler assembler) {

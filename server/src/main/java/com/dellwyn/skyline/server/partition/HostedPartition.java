@@ -103,6 +103,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private volatile PartitionState state;
     private volatile Phase phase = Phase.FOLLOWING;
     private boolean hasServed;
+    private boolean isObserved;
     private @Nullable LeaderTasks leaderTasks;
     private volatile long leaderTerm = NOT_LEADER;
     private volatile long appliedSequence;
@@ -322,8 +323,11 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                 previousSequence, sequence, effects.getUpdatedRows(), EntryHeader.describeEntry(command, effects)));
         publishProgress();
         clock.onEntryApplied(command);
+        if (getRestarts().isRepairing()) {
+            stopObserver();
+        }
+        int[] slots = effects.copySlots();
         if (isServing()) {
-            int[] slots = effects.copySlots();
             if (!effects.getUpdatedRows().isEmpty()) {
                 lastUpdateMs = runtime.getMonotonicMs();
             }
@@ -334,6 +338,8 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                                     ? 0
                                     : effects.getUpdatedRows().size());
             adoptedCounter.increment(command.hasAdopt() ? slots.length : 0);
+        }
+        if (isObserved) {
             environment
                     .observer()
                     .onEntryApplied(partition, sequence, slots, effects.copyRecords(), effects.getDependencies());
@@ -343,6 +349,13 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     @Override
     public void onEpochClosed(long epoch) {
+        if (!isObserved && !getRestarts().isRepairing()) {
+            isObserved = true;
+            environment
+                    .observer()
+                    .onReplicaReady(
+                            partition, reader -> getReplica().getExecutor().execute(() -> passState(reader)));
+        }
         epochs.onEpochClosed(epoch);
     }
 
@@ -363,6 +376,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     @Override
     public void installSnapshot(List<byte[]> chunks) {
+        stopObserver();
         discardRows();
         state = Migration.restoreState(partition, chunks);
         publishProgress();
@@ -455,7 +469,6 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         } else {
             phase = Phase.SERVING;
             hasServed = true;
-            startObserver(term);
             leaderTasks.startTasks();
         }
     }
@@ -468,7 +481,6 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             leaderTasks.stopTasks();
             leaderTasks = null;
         }
-        environment.observer().onLeadershipLost(partition);
     }
 
     private void publishProgress() {
@@ -479,24 +491,21 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         rowByteCount = state.getByteCount();
     }
 
-    /** Passes the whole state to the observer, unless the leadership of {@code term} has ended. */
-    private void startObserver(long term) {
-        if (leaderTerm != term) {
-            return;
+    /** For the group's thread only. */
+    void stopObserver() {
+        if (isObserved) {
+            isObserved = false;
+            environment.observer().onReplicaUnready(partition);
         }
+    }
+
+    private void passState(PartitionObserver.StateReader reader) {
         RowRange rows = state.getTrucks().copyRange(0, state.getTrucks().getSlotCount());
         byte[] @Nullable [] records = new byte[rows.getSlotCount()][];
         for (int slot = 0; slot < records.length; slot++) {
             records[slot] = rows.getActiveTruck(slot);
         }
-        Runnable restart = () -> getReplica().getExecutor().execute(() -> startObserver(term));
-        // A zone ignores a stream of a lower term. Raft's terms repeat after a restore, but fewer than sequences are
-        // skipped. The incarnation is left out, because it falls if every log is lost.
-        long streamTerm = Incarnations.getTermOffset(term) + getRestarts().getSkippedCount();
-        environment
-                .observer()
-                .onLeadershipAcquired(
-                        partition, streamTerm, state.getSequence(), records, state.copyDependencies(), restart);
+        reader.readState(state.getSequence(), records, state.copyDependencies());
     }
 
     /**

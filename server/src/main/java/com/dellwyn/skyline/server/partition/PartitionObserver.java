@@ -1,10 +1,11 @@
 package com.dellwyn.skyline.server.partition;
 
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the committed trucks of the partitions that this node leads, except the unavailable and the expired ones.
+ * Follows the committed trucks of the partitions that this node hosts, except the unavailable and the expired ones.
  * Calls for one partition come in order from its
  * group's thread and must not block. The observer owns the arrays that it is given, and never modifies a record.
  *
@@ -14,19 +15,18 @@ import org.jspecify.annotations.Nullable;
  * must also include that sequence.
  */
 public interface PartitionObserver {
+    /** Takes a replica's state: the {@code TruckRecord} of each slot, and the highest dependencies so far. */
+    interface StateReader {
+        void readState(long sequence, byte[] @Nullable [] records, Map<Integer, Long> dependencies);
+    }
+
     /**
-     * Starts a leadership with the {@code TruckRecord} of each slot, and the highest dependencies so far.
+     * Reports that the replica has reached an epoch that a serving leader has closed, whether it leads or follows. Its entries
+     * and epochs are reported from now on.
      *
-     * @param restart makes the partition repeat this call with its current state, if it still leads {@code term}; it may
-     *     be called from any thread
+     * @param stateSource passes the state to a reader later, in order with the other calls; it may be called from any thread
      */
-    void onLeadershipAcquired(
-            int partition,
-            long term,
-            long sequence,
-            byte[] @Nullable [] records,
-            Map<Integer, Long> dependencies,
-            Runnable restart);
+    void onReplicaReady(int partition, Consumer<StateReader> stateSource);
 
     /**
      * Reports every advance of the partition's sequence, also one that changes no truck. In order, {@code slots[i]} now
@@ -38,5 +38,6 @@ public interface PartitionObserver {
     /** Reports that the entries so far are those of the epochs up to {@code epoch}. Epochs rise, and may have gaps. */
     void onEpochClosed(int partition, long epoch);
 
-    void onLeadershipLost(int partition);
+    /** Reports that the replica is deleted, replaces its state or begins a repair. */
+    void onReplicaUnready(int partition);
 }

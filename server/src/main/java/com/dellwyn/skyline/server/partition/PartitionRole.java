@@ -148,6 +148,7 @@ public final class PartitionRole implements AutoCloseable {
         HostedPartition hosted = partitions.remove(partition);
         host.deleteReplica(partition);
         if (hosted != null) {
+            host.getExecutor().execute(hosted::stopObserver);
             hosted.discardRows();
             try {
                 hosted.getFeed().deleteFeed();

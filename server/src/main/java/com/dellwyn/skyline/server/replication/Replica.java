@@ -21,8 +21,8 @@ public interface Replica<R> {
     CompletableFuture<R> propose(byte[] command);
 
     /**
-     * On the leader, calls {@link StateMachine#onEpochClosed} once the commands that this thread has proposed are applied.
-     * It writes nothing, and has no effect if the leadership ends first.
+     * On the leader, makes each replica call {@link StateMachine#onEpochClosed} once the commands that this thread has proposed are applied.
+     * It writes nothing, so a replica may miss it.
      */
     void closeEpoch(long epoch);
 

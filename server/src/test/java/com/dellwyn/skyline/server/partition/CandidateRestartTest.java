@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.candidate.CandidateRole;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.StreamInventory;
+import com.dellwyn.skyline.server.proto.StreamRequest;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.TileBounds;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
@@ -66,7 +67,7 @@ class CandidateRestartTest {
 
     @ParameterizedTest
     @MethodSource("createFailures")
-    void streamsRestartInTheSameTermWithEveryTruck(Throwable failure, @TempDir Path directory) throws Exception {
+    void streamsRestartWithEveryTruck(Throwable failure, @TempDir Path directory) throws Exception {
         try (ScheduledExecutorService pool = Executors.newScheduledThreadPool(1);
                 CandidateRole role = new CandidateRole(SystemRuntime.INSTANCE, pool, registry);
                 PartitionCluster cluster = new PartitionCluster(directory, List.of(List.of(1)), role)) {
@@ -77,9 +78,8 @@ class CandidateRestartTest {
                     .start();
             ManagedChannel channel = InProcessChannelBuilder.forName(name).build();
             try {
-                SealedBatches empty = new Subscriber(channel, 1).awaitSnapshot();
-                Subscriber interrupted = new Subscriber(channel, 2);
-                interrupted.awaitSnapshot();
+                Subscriber subscriber = new Subscriber(channel);
+                long firstEngineId = subscriber.awaitSnapshot(0).getEngineId();
 
                 nextTickFailure.set(failure);
                 await().until(() -> nextTickFailure.get() == null);
@@ -91,11 +91,9 @@ class CandidateRestartTest {
                         .getResults(0)
                         .getSequence();
 
-                await().until(() -> interrupted.isClosed);
-                Subscriber renewed = new Subscriber(channel, 3);
-                assertThat(renewed.awaitSnapshot().getTerm()).isEqualTo(empty.getTerm());
-                await().until(() -> renewed.messages.getLast().getSequence() >= sequence);
-                assertThat(renewed.messages.stream().flatMap(message -> message.getBatchesList().stream()))
+                subscriber.awaitSnapshot(firstEngineId);
+                await().until(() -> subscriber.messages.getLast().getSequence() >= sequence);
+                assertThat(subscriber.messages.stream().flatMap(message -> message.getBatchesList().stream()))
                         .anyMatch(batch -> batch.getChanges().toStringUtf8().contains("after-the-failure"));
             } finally {
                 channel.shutdownNow();
@@ -107,16 +105,10 @@ class CandidateRestartTest {
     /** Subscribes one zone, and answers its announcement with an empty inventory. */
     private static final class Subscriber implements StreamObserver<SealedBatches> {
         final List<SealedBatches> messages = new CopyOnWriteArrayList<>();
-        volatile boolean isClosed;
-        private final long subscriptionId;
         private final StreamObserver<SubscriptionCommands> commands;
 
-        Subscriber(ManagedChannel channel, long subscriptionId) {
-            this.subscriptionId = subscriptionId;
+        Subscriber(ManagedChannel channel) {
             commands = CandidatesGrpc.newStub(channel).streamCandidates(this);
-        }
-
-        SealedBatches awaitSnapshot() {
             TileBounds face = TileBounds.newBuilder()
                     .setMinU(-1)
                     .setMaxU(1)
@@ -125,16 +117,19 @@ class CandidateRestartTest {
                     .build();
             commands.onNext(SubscriptionCommands.newBuilder()
                     .addSubscribe(ZoneSubscription.newBuilder()
-                            .setSubscription(subscriptionId)
                             .setZone(ZoneKey.newBuilder().setTile(face)))
+                    .addRequests(StreamRequest.getDefaultInstance())
                     .build());
-            long term = awaitBatch(ZoneBatch.Kind.KIND_ANNOUNCEMENT).getTerm();
+        }
+
+        SealedBatches awaitSnapshot(long earlierEngineId) {
+            long streamId = awaitBatch(ZoneBatch.Kind.KIND_ANNOUNCEMENT, earlierEngineId)
+                    .getBatches(0)
+                    .getStreamId();
             commands.onNext(SubscriptionCommands.newBuilder()
-                    .addInventories(StreamInventory.newBuilder()
-                            .setSubscription(subscriptionId)
-                            .setTerm(term))
+                    .addInventories(StreamInventory.newBuilder().setStreamId(streamId))
                     .build());
-            return awaitBatch(ZoneBatch.Kind.KIND_SNAPSHOT);
+            return awaitBatch(ZoneBatch.Kind.KIND_SNAPSHOT, earlierEngineId);
         }
 
         @Override
@@ -143,18 +138,15 @@ class CandidateRestartTest {
         }
 
         @Override
-        public void onError(Throwable error) {
-            isClosed = true;
-        }
+        public void onError(Throwable error) {}
 
         @Override
-        public void onCompleted() {
-            isClosed = true;
-        }
+        public void onCompleted() {}
 
-        private SealedBatches awaitBatch(ZoneBatch.Kind kind) {
+        private SealedBatches awaitBatch(ZoneBatch.Kind kind, long earlierEngineId) {
             return await().until(
                             () -> messages.stream()
+                                    .filter(message -> message.getEngineId() > earlierEngineId)
                                     .filter(message -> message.getBatchesList().stream()
                                             .anyMatch(batch -> batch.getKind() == kind))
                                     .findFirst(),

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Partition roles in one process, on real Raft hosts, disks and loopback connections. Node ids start at 1. */
@@ -27,13 +28,7 @@ final class PartitionCluster implements AutoCloseable {
 
     private static final PartitionObserver NO_OBSERVER = new PartitionObserver() {
         @Override
-        public void onLeadershipAcquired(
-                int partition,
-                long term,
-                long sequence,
-                byte[][] records,
-                Map<Integer, Long> dependencies,
-                Runnable restart) {}
+        public void onReplicaReady(int partition, Consumer<StateReader> stateSource) {}
 
         @Override
         public void onEntryApplied(
@@ -43,7 +38,7 @@ final class PartitionCluster implements AutoCloseable {
         public void onEpochClosed(int partition, long epoch) {}
 
         @Override
-        public void onLeadershipLost(int partition) {}
+        public void onReplicaUnready(int partition) {}
     };
 
     final RaftTestCluster raft;

@@ -143,8 +143,12 @@ public final class RaftGroup {
         // A replica that cannot write stays silent, so the others elect a leader that can.
         if (!isStorageFailing() && !isPaused() && host.rejoin().guard.acceptsSender(id, senderNodeId)) {
             runStep(() -> {
-                rejoin.onMessage(senderNodeId, envelope);
-                link.onMessage(senderNodeId, envelope);
+                if (envelope.hasClosedEpoch()) {
+                    marks.onMessage(senderNodeId, envelope);
+                } else {
+                    rejoin.onMessage(senderNodeId, envelope);
+                    link.onMessage(senderNodeId, envelope);
+                }
             });
         }
     }
@@ -481,7 +485,6 @@ public final class RaftGroup {
             LOG.debug("No longer leading group {} after term {}", id, announcedTerm);
             announcedTerm = 0;
             link.onLeadershipLost();
-            marks.onLeadershipLost();
             stateMachine.onLeadershipLost();
         }
     }

@@ -170,7 +170,7 @@ final class ReplicaLink implements Transport {
             case VOTE_REQUEST ->
                 gate.mayVoteFor(envelope.getTerm(), envelope.getVoteRequest().getLast());
             case VOTE_RESULT, ELECTION_TRIGGER -> group.mayCampaign();
-            case REJOIN_NONCE, REJOIN_STATUS, BODY_NOT_SET -> false;
+            case REJOIN_NONCE, REJOIN_STATUS, CLOSED_EPOCH, BODY_NOT_SET -> false;
         };
     }
 

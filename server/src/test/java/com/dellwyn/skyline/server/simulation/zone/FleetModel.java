@@ -109,7 +109,6 @@ final class FleetModel {
         @Nullable
         ZoneNode leader;
 
-        long term;
         int missedRoundCount;
         boolean hasMajority = true;
 
@@ -158,7 +157,7 @@ final class FleetModel {
     void loseMajority(int partitionId) {
         Partition partition = partitions.get(partitionId);
         ZoneNode leader = Objects.requireNonNull(partition.leader);
-        leader.process.runAction(() -> leader.candidates.onLeadershipLost(partitionId));
+        leader.process.runAction(() -> leader.candidates.onReplicaUnready(partitionId));
         partition.leader = null;
         partition.hasMajority = false;
     }
@@ -229,19 +228,18 @@ final class FleetModel {
         }
         ZoneNode previous = partition.leader;
         if (previous != null) {
-            previous.process.runAction(() -> previous.candidates.onLeadershipLost(partition.id));
+            previous.process.runAction(() -> previous.candidates.onReplicaUnready(partition.id));
         }
         partition.missedRoundCount = 0;
         partition.leader = simulation.drawElement(responsive);
-        partition.leader.candidates.onLeadershipAcquired(
+        partition.leader.candidates.onReplicaReady(
                 partition.id,
-                ++partition.term,
-                partition.states.size() - 1,
-                Arrays.stream(partition.states.getLast())
-                        .map(truck -> truck == null ? null : truck.toRecord())
-                        .toArray(byte[][]::new),
-                Map.of(),
-                () -> simulation.reportViolation("partition " + partition.id + " restarts its streams", null));
+                reader -> reader.readState(
+                        partition.states.size() - 1,
+                        Arrays.stream(partition.states.getLast())
+                                .map(truck -> truck == null ? null : truck.toRecord())
+                                .toArray(byte[][]::new),
+                        Map.of()));
     }
 
     /** A later tariff has a higher price and more hours, so a truck of a yard has rivals only within its tariff. */

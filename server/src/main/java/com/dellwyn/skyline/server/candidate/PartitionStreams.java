@@ -23,11 +23,9 @@ import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -37,11 +35,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the {@link CandidateSource} of one term of one partition: each closed epoch starts a tick, which seals its entries.
- * A tick that throws leaves the source in an unknown state, so the leadership stops and reports the failure once.
+ * Runs the {@link CandidateSource} of one replica: each closed epoch starts a tick, which seals its entries.
+ * A tick that throws leaves the source in an unknown state, so this stops and reports the failure once.
  */
-final class Leadership implements CandidateSource.Sink<Subscription> {
-    /** What all leaderships of a node share. */
+final class PartitionStreams implements CandidateSource.Sink<Subscription> {
+    /** What all engines of a node share. */
     record Services(
             NodeRuntime runtime,
             ScheduledExecutorService pool,
@@ -59,16 +57,17 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private final Services services;
     private final NodeRuntime runtime;
     private final int partition;
-    private final long term;
+    private final long engineId;
     private final ScheduledExecutorService pool;
     private final CandidateSource<Subscription> source;
     private final CandidateMemory.Account memory;
     private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
     private final Queue<ClosedEpoch> closedEpochs = new ConcurrentLinkedQueue<>();
-    private final Set<Subscription> subscriptions = new LinkedHashSet<>();
+    private final Map<Subscription, Long> streamIds = new LinkedHashMap<>();
     private final AtomicInteger tickRequestCount = new AtomicInteger();
     private final Consumer<Throwable> failureHandler;
     private final Map<BoundedSender<SealedBatches>, SealedBatches.Builder> messages = new LinkedHashMap<>();
+    private final List<Map.Entry<BoundedSender<SealedBatches>, SealedBatches>> sealedMessages = new ArrayList<>();
 
     /** Of the inventories of the current tick. */
     private final Map<Subscription, Long> maxSnapshotBytes = new HashMap<>();
@@ -94,9 +93,9 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private volatile boolean isStopped;
     private volatile boolean hasSealed;
 
-    Leadership(
+    PartitionStreams(
             int partition,
-            long term,
+            long engineId,
             long sequence,
             byte[] @Nullable [] records,
             Map<Integer, Long> dependencies,
@@ -109,7 +108,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         MeterRegistry registry = services.registry();
         starvationEndNs = runtime.getMonotonicNs();
         this.partition = partition;
-        this.term = term;
+        this.engineId = engineId;
         backlog = new BacklogMeter(runtime::getMonotonicNs, EnginePhases.createForPartition(registry, partition));
         shippedCounter = registry.counter("skyline.candidate.changes.shipped");
         filteredCounter = registry.counter("skyline.candidate.changes.filtered");
@@ -118,10 +117,6 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         source = new CandidateSource<>(
                 sequence, records, dependencies, this, new PoolParallelism(pool, runtime::getMonotonicNs), memory);
         memory.setUsedBytes(source.countBytes());
-    }
-
-    long getTerm() {
-        return term;
     }
 
     /** See {@code PartitionLoad.starved}. A late tick counts while it waits, which can take many seconds. Thread-safe. */
@@ -192,16 +187,17 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         }
     }
 
-    void subscribe(Subscription subscription, ZoneKey zone, Supplier<FilterSet> filters) {
+    void subscribe(Subscription subscription, long streamId, ZoneKey zone, Supplier<FilterSet> filters) {
         submit(() -> {
-            subscriptions.add(subscription);
+            source.unsubscribe(subscription);
+            streamIds.put(subscription, streamId);
             source.subscribe(subscription, Messages.toTile(zone.getTile()), zone.getSelector(), filters);
         });
     }
 
     void unsubscribe(Subscription subscription) {
         submit(() -> {
-            subscriptions.remove(subscription);
+            streamIds.remove(subscription);
             source.unsubscribe(subscription);
         });
     }
@@ -214,6 +210,9 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
 
     void submitInventory(Subscription subscription, StreamInventory inventory) {
         submit(() -> {
+            if (inventory.getStreamId() != streamIds.getOrDefault(subscription, 0L)) {
+                return;
+            }
             if (inventory.getMaxSnapshotBytes() > 0) {
                 maxSnapshotBytes.put(subscription, inventory.getMaxSnapshotBytes());
             }
@@ -238,6 +237,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
             ZoneBatch.Builder batch = ZoneBatch.newBuilder()
                     .setSubscription(subscription.id())
                     .setGeneration(generation)
+                    .setStreamId(kind == Kind.ANNOUNCEMENT ? streamIds.getOrDefault(subscription, 0L) : 0)
                     .setKind(
                             switch (kind) {
                                 case ANNOUNCEMENT -> ZoneBatch.Kind.KIND_ANNOUNCEMENT;
@@ -252,12 +252,20 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     @Override
     public void onSealed() {
         if (isClosingEpoch) {
-            subscriptions.forEach(subscription -> obtainMessage(subscription).setClosesEpoch(true));
+            streamIds
+                    .keySet()
+                    .forEach(subscription -> obtainMessage(subscription).setClosesEpoch(true));
             isClosingEpoch = false;
         }
-        messages.forEach(
-                (sender, message) -> sender.sendCoalesced(message.build(), runtime, services.coalescingTimer()));
+        messages.forEach((sender, message) -> sealedMessages.add(Map.entry(sender, message.build())));
         messages.clear();
+    }
+
+    /** A zone reads its previous source until an announcement, so that waits for the certificates, which follow the seal. */
+    private void sendSealedMessages() {
+        sealedMessages.forEach(
+                message -> message.getKey().sendCoalesced(message.getValue(), runtime, services.coalescingTimer()));
+        sealedMessages.clear();
     }
 
     private SealedBatches.Builder obtainMessage(Subscription subscription) {
@@ -265,7 +273,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
                 subscription.sender(),
                 _ -> SealedBatches.newBuilder()
                         .setPartition(partition)
-                        .setTerm(term)
+                        .setEngineId(engineId)
                         .setSequence(sealedSequence)
                         .setEpoch(epoch));
     }
@@ -284,11 +292,13 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
                 if (isClosingEpoch) {
                     onSealed();
                 }
+                sendSealedMessages();
             }
         }
         if (epochCount == 0) {
             isClosingEpoch = epoch > 0;
             source.sealBatches();
+            sendSealedMessages();
         }
     }
 
