@@ -11,6 +11,7 @@ public record ReplicationMetrics(
         Counter logBytes,
         Counter diskErrors,
         Counter elections,
+        Counter outvotedLeaders,
         Timer snapshotTime,
         Counter snapshotsInstalled) {
     public static ReplicationMetrics register(MeterRegistry registry) {
@@ -20,6 +21,7 @@ public record ReplicationMetrics(
                 registry.counter("skyline.raft.written.bytes"),
                 registry.counter("skyline.raft.disk.errors"),
                 registry.counter("skyline.raft.elections.won"),
+                registry.counter("skyline.raft.leaders.outvoted"),
                 registry.timer("skyline.raft.snapshot.write"),
                 registry.counter("skyline.raft.snapshots.installed"));
     }

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.replication.raft;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.transport.AdaptiveTimeout;
 import java.util.HashMap;
@@ -7,7 +9,7 @@ import java.util.Map;
 
 /**
  * The leader timeout for each peer, learned from the silences of its stream and from the round trip between the two
- * event loops, which includes their queues. For the event loop only.
+ * event loops, which includes their queues, and the current delay by which peers are compared. For the event loop only.
  */
 final class PeerTimeouts {
     /** The batches that a longer silence held back are late because of that outage, not because the peer is slow. */
@@ -16,16 +18,26 @@ final class PeerTimeouts {
     /** The longest interval between the heartbeats of a healthy leader. */
     private static final long MAX_SEND_INTERVAL_MS = RaftTiming.LEADER_TIMEOUT_MS / 3;
 
-    /** With a longer round trip to a leader, a gateway cannot confirm a cut within the freshness bound. */
-    private static final long SLOW_ROUND_TRIP_MS = 300;
+    /** A shorter delay is cheaper to wait for than an election. */
+    private static final long MIN_LAG_MS = 250;
 
-    private static final long MIN_SLOW_DURATION_MS = 5_000;
+    /** A delay that all nodes share, as in an overload, must cause no election. */
+    private static final int MIN_LAG_RATIO = 4;
+
+    /** The resolution and the capacity of the times of unacknowledged batches. */
+    private static final long MIN_SEND_SPACING_MS = 20;
+
+    private static final int MAX_SEND_TIME_COUNT = 256;
 
     /** The messages of an election on slow links give few samples. */
     private static final long ELECTION_SAMPLE_AGE_MS = 10_000;
 
     private static final class Peer {
         final AdaptiveTimeout timeout = new AdaptiveTimeout(RaftTiming.LEADER_TIMEOUT_MS);
+
+        /** Another peer lags behind this one only beyond this, which grows with this peer's recent round trips. */
+        final AdaptiveTimeout lagLimit = new AdaptiveTimeout(MIN_LAG_MS);
+
         long connectedSinceMs;
         long lastBatchTimeMs;
         long lastSenderTimeMs;
@@ -35,9 +47,6 @@ final class PeerTimeouts {
 
         long sampleTimeMs = -OUTAGE_SILENCE_MS;
 
-        /** Every later sample was slow. */
-        long slowSinceMs;
-
         Peer(long nowMs) {
             connectedSinceMs = nowMs;
             lastBatchTimeMs = nowMs;
@@ -45,12 +54,10 @@ final class PeerTimeouts {
 
         void recordRoundTrip(long sampleMs, long nowMs) {
             boolean isFirst = !hasRecentSample(nowMs);
-            if (isFirst || sampleMs < SLOW_ROUND_TRIP_MS) {
-                slowSinceMs = nowMs;
-            }
             roundTripMs = isFirst ? sampleMs : (7 * roundTripMs + sampleMs) / 8;
             sampleTimeMs = nowMs;
             timeout.recordDelay(sampleMs, nowMs);
+            lagLimit.recordDelay(sampleMs, nowMs);
         }
 
         boolean hasRecentSample(long nowMs) {
@@ -61,13 +68,24 @@ final class PeerTimeouts {
     /** The peers with an open stream to this node. */
     private final Map<Integer, Peer> peers = new HashMap<>();
 
-    private final Map<Integer, Long> nextProbeTimesMs = new HashMap<>();
+    /** By peer, when the batches were sent that none of its own has echoed yet. */
+    private final Map<Integer, Deque<Long>> unechoedTimesMs = new HashMap<>();
+
+    /** Starts the delay of {@code nodeId}, also if its stream accepts no batch. */
+    void recordSend(int nodeId, long nowMs) {
+        Deque<Long> timesMs = unechoedTimesMs.computeIfAbsent(nodeId, _ -> new ArrayDeque<>());
+        if (timesMs.isEmpty()
+                || (nowMs - timesMs.getLast() >= MIN_SEND_SPACING_MS && timesMs.size() < MAX_SEND_TIME_COUNT)) {
+            timesMs.add(nowMs);
+        }
+    }
 
     void stampBatch(int receiverNodeId, RaftBatch.Builder batch, long nowMs) {
         batch.setSenderTimeMs(nowMs);
+        recordSend(receiverNodeId, nowMs);
         Peer peer = peers.get(receiverNodeId);
         if (peer != null) {
-            batch.setEchoTimeMs(peer.lastSenderTimeMs + nowMs - peer.lastBatchTimeMs);
+            batch.setEchoTimeMs(peer.lastSenderTimeMs).setEchoDelayMs(nowMs - peer.lastBatchTimeMs);
         }
     }
 
@@ -80,8 +98,13 @@ final class PeerTimeouts {
         if (silenceMs > OUTAGE_SILENCE_MS) {
             peer.connectedSinceMs = nowMs;
         }
-        if (batch.getEchoTimeMs() > peer.connectedSinceMs) {
-            peer.recordRoundTrip(nowMs - batch.getEchoTimeMs(), nowMs);
+        long virtualSendTimeMs = batch.getEchoTimeMs() + batch.getEchoDelayMs();
+        if (virtualSendTimeMs > peer.connectedSinceMs) {
+            peer.recordRoundTrip(nowMs - virtualSendTimeMs, nowMs);
+        }
+        Deque<Long> timesMs = unechoedTimesMs.get(batch.getSenderNodeId());
+        while (timesMs != null && !timesMs.isEmpty() && timesMs.getFirst() <= batch.getEchoTimeMs()) {
+            timesMs.removeFirst();
         }
         peer.lastBatchTimeMs = nowMs;
         peer.lastSenderTimeMs = batch.getSenderTimeMs();
@@ -97,12 +120,28 @@ final class PeerTimeouts {
         peers.remove(nodeId);
     }
 
-    /** Returns whether every round trip to {@code nodeId} has been slow for {@link #MIN_SLOW_DURATION_MS}. */
-    boolean isSlow(int nodeId, long nowMs) {
+    /** Returns the age of the oldest batch that {@code nodeId} has not echoed. A peer without traffic echoes only probes. */
+    long getDelayMs(int nodeId, long nowMs) {
+        Deque<Long> timesMs = unechoedTimesMs.get(nodeId);
+        return timesMs == null || timesMs.isEmpty() ? 0 : nowMs - timesMs.getFirst();
+    }
+
+    long getSilenceMs(int nodeId, long nowMs) {
         Peer peer = peers.get(nodeId);
-        return peer != null
-                && peer.hasRecentSample(nowMs)
-                && peer.sampleTimeMs - peer.slowSinceMs >= MIN_SLOW_DURATION_MS;
+        return peer == null ? Long.MAX_VALUE : nowMs - peer.lastBatchTimeMs;
+    }
+
+    /**
+     * Returns whether the delay of {@code nodeId} exceeds {@code allowanceMs} by far more than the current and recent ones of
+     * {@code otherNodeId}. A peer's own delays never raise its limit, so they protect no gray node.
+     */
+    boolean lagsBehind(int nodeId, int otherNodeId, long allowanceMs, long nowMs) {
+        Peer other = peers.get(otherNodeId);
+        long lagMs = getDelayMs(nodeId, nowMs) - allowanceMs;
+        return other != null
+                && other.hasRecentSample(nowMs)
+                && lagMs > other.lagLimit.getTimeoutMs(nowMs)
+                && lagMs > MIN_LAG_RATIO * Math.max(other.roundTripMs, getDelayMs(otherNodeId, nowMs));
     }
 
     /** Returns the recent mean round trip to {@code nodeId}, or {@link Long#MAX_VALUE} if it is unknown. */
@@ -118,15 +157,6 @@ final class PeerTimeouts {
                 .mapToLong(peer -> peer.roundTripMs)
                 .min()
                 .orElse(0);
-    }
-
-    /** Returns true at most once per {@link #MAX_SEND_INTERVAL_MS} and peer, so that all groups share one probe. */
-    boolean tryStartProbe(int nodeId, long nowMs) {
-        if (nowMs < nextProbeTimesMs.getOrDefault(nodeId, nowMs)) {
-            return false;
-        }
-        nextProbeTimesMs.put(nodeId, nowMs + MAX_SEND_INTERVAL_MS);
-        return true;
     }
 
     long getTimeoutMs(int nodeId, long nowMs) {

@@ -72,11 +72,6 @@ final class PreVoteArbiter {
         return isPreferred;
     }
 
-    /** Leaves the next election to the followers, which first wait for the leader timeout. */
-    void onSteppedDown(long nowMs) {
-        pauseCampaign(3 * RaftTiming.LEADER_TIMEOUT_MS, nowMs);
-    }
-
     void onPreVoteGranted(long nowMs) {
         pauseCampaign(CONTENTION_WINDOW_MS, nowMs);
     }

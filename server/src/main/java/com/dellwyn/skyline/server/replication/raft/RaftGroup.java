@@ -48,7 +48,7 @@ public final class RaftGroup {
 
     private final ReplicaLink link;
     private final Snapshotter snapshotter;
-    private final DelayedVoters delayedVoters;
+    private final LeaderComparison comparison;
     private final EpochMarks marks;
     private final RaftTiming timing;
     private final RaftNodeImpl node;
@@ -76,7 +76,7 @@ public final class RaftGroup {
         log = host.logs().openGroup(id);
         rejoin = new RejoinProtocol(this, host);
         link = new ReplicaLink(this, host);
-        delayedVoters = new DelayedVoters(this, host);
+        comparison = new LeaderComparison(this, host);
         marks = new EpochMarks(this, stateMachine);
         snapshotter = new Snapshotter(this, host, stateMachine, snapshot.orElse(null));
         timing = new RaftTiming(host, this::runTimer, link::hasLiveLeader);
@@ -124,12 +124,7 @@ public final class RaftGroup {
             rejoin.checkCatchUp();
             electSoleVoter();
             snapshotter.onTick();
-            delayedVoters.onTick();
-            if (delayedVoters.shouldStepDown()) {
-                LOG.info("Stepping down in group {}, whose other voters have much shorter round trips", id);
-                link.onSteppedDown();
-                node.toFollower(getState().term());
-            }
+            comparison.onTick();
         });
     }
 
@@ -145,7 +140,9 @@ public final class RaftGroup {
             runStep(() -> {
                 if (envelope.hasClosedEpoch()) {
                     marks.onMessage(senderNodeId, envelope);
-                } else {
+                } else if (envelope.hasLagProbe()) {
+                    comparison.onProbe(senderNodeId, envelope);
+                } else if (!comparison.shouldDrop(senderNodeId, envelope)) {
                     rejoin.onMessage(senderNodeId, envelope);
                     link.onMessage(senderNodeId, envelope);
                 }
@@ -154,10 +151,10 @@ public final class RaftGroup {
     }
 
     /**
-     * The end of a process closes its stream, so its followers need not wait for the leader timeout. If only this
-     * connection broke, the other followers refuse the pre-vote.
+     * Campaigns without waiting for the leader timeout, if {@code nodeId} leads. Its stream has ended, or it is outvoted. If only
+     * this connection broke, the other followers refuse the pre-vote.
      */
-    void onStreamEnded(int nodeId) {
+    void onLeaderFailed(int nodeId) {
         if (getState().role() == RaftRole.FOLLOWER
                 && new NodeEndpoint(nodeId).equals(getState().leader())) {
             timing.expireLeaderTimeout();
@@ -329,8 +326,8 @@ public final class RaftGroup {
         return nodeId == host.nodeId() ? stateMachine.getHistoryStatus() : link.getFollowerHistory(nodeId);
     }
 
-    DelayedVoters getDelayedVoters() {
-        return delayedVoters;
+    LeaderComparison getComparison() {
+        return comparison;
     }
 
     RejoinProtocol getRejoin() {

@@ -224,7 +224,7 @@ public final class RaftReplica<R> implements Replica<R> {
             // Writes pause during a transfer, so one that cannot succeed is not begun.
             if (nodeId == host.nodeId()
                     || (leader.isResponsive(nodeId)
-                            && !leader.getDelayedVoters().isDelayed(nodeId))) {
+                            && !leader.getComparison().isLagging(nodeId))) {
                 forwardOutcome(leader.getNode().transferLeadership(new NodeEndpoint(nodeId)), result);
             } else {
                 result.completeExceptionally(Failures.createUnknownOutcome(
@@ -293,7 +293,7 @@ public final class RaftReplica<R> implements Replica<R> {
     void onStreamEnded(int nodeId) {
         RaftGroup current = group;
         if (current != null) {
-            current.onStreamEnded(nodeId);
+            current.onLeaderFailed(nodeId);
         }
     }
 

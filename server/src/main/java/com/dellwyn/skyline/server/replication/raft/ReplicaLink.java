@@ -122,10 +122,6 @@ final class ReplicaLink implements Transport {
         return followerHistories.getOrDefault(followerNodeId, HistoryStatus.COPYING);
     }
 
-    void onSteppedDown() {
-        arbiter.onSteppedDown(host.loop().getTimeMs());
-    }
-
     void onLeadershipLost() {
         followerHistories.clear();
     }
@@ -170,7 +166,7 @@ final class ReplicaLink implements Transport {
             case VOTE_REQUEST ->
                 gate.mayVoteFor(envelope.getTerm(), envelope.getVoteRequest().getLast());
             case VOTE_RESULT, ELECTION_TRIGGER -> group.mayCampaign();
-            case REJOIN_NONCE, REJOIN_STATUS, CLOSED_EPOCH, BODY_NOT_SET -> false;
+            case REJOIN_NONCE, REJOIN_STATUS, CLOSED_EPOCH, LAG_PROBE, BODY_NOT_SET -> false;
         };
     }
 
@@ -269,8 +265,7 @@ final class ReplicaLink implements Transport {
         HistoryStatus history = group.getHistoryStatus(host.nodeId());
         result.setCopyingHistory(history.isCopying())
                 .addAllUnreachableHistoryNodeIds(history.unreachableNodeIds())
-                .setRecentHistoryGap(history.hasRecentGap())
-                .setLeaderDelayed(group.getDelayedVoters().isDelayed(leaderNodeId));
+                .setRecentHistoryGap(history.hasRecentGap());
         group.sendWhenSynced(
                 leaderNodeId, RaftEnvelope.newBuilder().setTerm(term).setAppendResult(result));
     }
@@ -285,7 +280,6 @@ final class ReplicaLink implements Transport {
         }
         long lastIndex = group.getState().log().lastLogOrSnapshotIndex();
         RaftEnvelope.AppendResult result = envelope.getAppendResult();
-        group.getDelayedVoters().recordReport(followerNodeId, result.getLeaderDelayed());
         followerHistories.put(
                 followerNodeId,
                 new HistoryStatus(
