@@ -77,6 +77,10 @@ final class BatchQueues {
         return frontier.getEpoch();
     }
 
+    void recordElapsedTime(long elapsedMs) {
+        frontier.recordElapsedTime(elapsedMs);
+    }
+
     long[] copyCut() {
         return cut.clone();
     }

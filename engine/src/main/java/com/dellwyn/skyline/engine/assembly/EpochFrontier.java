@@ -1,13 +1,16 @@
 package com.dellwyn.skyline.engine.assembly;
 
 /**
- * Selects the epoch of a zone's next cut: the last that all partitions have closed. A partition that is far behind the
+ * Selects the epoch of a zone's next cut: the last that all partitions have closed. A partition that stays far behind the
  * foremost is left out until it has caught up. Its batches then join the cuts as they arrive, so zones may briefly differ.
  * Not thread-safe.
  */
 public final class EpochFrontier {
-    /** One second, which an election and the change of a stream's source fit in. */
-    public static final int MAX_LAG_EPOCHS = 20;
+    /** Half a second. */
+    static final int MAX_LAG_EPOCHS = 10;
+
+    /** With that lag, this covers an election and the change of a stream's source. */
+    static final long LAG_TIMEOUT_MS = 800;
 
     private static final int MAX_BACKLOG_STRIDE = 2;
 
@@ -17,6 +20,7 @@ public final class EpochFrontier {
     private long newestEpoch;
     private long minEpoch;
     private long epoch;
+    private long lagDurationMs;
 
     public EpochFrontier(int partitionCount) {
         closedEpochs = new long[partitionCount];
@@ -30,6 +34,19 @@ public final class EpochFrontier {
     public void closeEpoch(int partition, long closedEpoch) {
         closedEpochs[partition] = Math.max(closedEpochs[partition], closedEpoch);
         newestEpoch = Math.max(newestEpoch, closedEpoch);
+    }
+
+    /** Leaves out the partitions that have not closed {@code newEpoch}. */
+    public void raiseEpoch(long newEpoch) {
+        epoch = Math.max(epoch, newEpoch);
+    }
+
+    /**
+     * Counts the time for which the zone has waited. The lag alone is no measure of that, because after an outage of this node
+     * the streams return one by one.
+     */
+    void recordElapsedTime(long elapsedMs) {
+        lagDurationMs = findClosedEpoch(epoch) < newestEpoch - MAX_LAG_EPOCHS ? lagDurationMs + elapsedMs : 0;
     }
 
     /** Forgets the closings of {@code partition} that no cut has used, because their batches were dropped. */
@@ -47,12 +64,8 @@ public final class EpochFrontier {
      * even epoch, so that zones which skip epochs still share most cuts.
      */
     public boolean advanceEpoch(int stride) {
-        long closedEpoch = newestEpoch;
-        for (long candidate : closedEpochs) {
-            if (candidate >= epoch && candidate >= newestEpoch - MAX_LAG_EPOCHS) {
-                closedEpoch = Math.min(closedEpoch, candidate);
-            }
-        }
+        long closedEpoch =
+                findClosedEpoch(lagDurationMs < LAG_TIMEOUT_MS ? epoch : Math.max(epoch, newestEpoch - MAX_LAG_EPOCHS));
         long step = Math.max(stride, Math.min(closedEpoch - epoch, MAX_BACKLOG_STRIDE));
         long nextEpoch = closedEpoch - closedEpoch % step;
         if (nextEpoch <= epoch || nextEpoch < minEpoch) {
@@ -60,5 +73,16 @@ public final class EpochFrontier {
         }
         epoch = nextEpoch;
         return true;
+    }
+
+    /** Returns the last epoch that all partitions have closed, among those that have closed any from {@code firstEpoch} on. */
+    private long findClosedEpoch(long firstEpoch) {
+        long closedEpoch = newestEpoch;
+        for (long candidate : closedEpochs) {
+            if (candidate >= firstEpoch && candidate > 0) {
+                closedEpoch = Math.min(closedEpoch, candidate);
+            }
+        }
+        return closedEpoch;
     }
 }

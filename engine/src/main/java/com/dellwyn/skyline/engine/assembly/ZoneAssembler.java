@@ -135,6 +135,11 @@ public final class ZoneAssembler {
         epochStride = stride;
     }
 
+    /** Reports the time since the last call. Without it, cuts never go on without a partition. */
+    public void recordElapsedTime(long elapsedMs) {
+        queues.recordElapsedTime(elapsedMs);
+    }
+
     /** Returns the epoch of the applied batches. It also rises while no partition changes. */
     public long getEpoch() {
         return queues.getEpoch();

@@ -59,7 +59,9 @@ class EpochCutsTest {
         for (int offset = 1; offset <= 30; offset++) {
             closeEpoch(0, offset, offset);
             closeEpoch(1, offset, offset);
-            assertThat(releaseCut()[0] > 0).isEqualTo(offset > EpochFrontier.MAX_LAG_EPOCHS);
+            queues.recordElapsedTime(50);
+            assertThat(releaseCut()[0] > 0)
+                    .isEqualTo(offset >= EpochFrontier.MAX_LAG_EPOCHS + EpochFrontier.LAG_TIMEOUT_MS / 50);
         }
         closeEpoch(2, 25, 7);
         closeEpoch(0, 31, 31);
@@ -73,8 +75,34 @@ class EpochCutsTest {
     }
 
     @Test
+    void streamsThatReturnOneByOneFormNoCut() {
+        closeEpoch(0, 100, 1);
+        queues.recordElapsedTime(200);
+        assertThat(releaseCut()).containsExactly(0, 0, 0);
+        closeEpoch(1, 100, 2);
+        closeEpoch(2, 100, 3);
+        assertThat(releaseCut()).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void newSourceThatIsBehindTheCutIsHeldUntilItHasCaughtUp() {
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            closeEpoch(partition, 2, 9);
+        }
+        assertThat(releaseCut()).containsExactly(9, 9, 9);
+        StreamId stream = new StreamId(2, 2, 1);
+        queues.addBatch(createBatch(stream, Kind.ANNOUNCEMENT, 5, Map.of(), 0, false));
+        queues.addBatch(createBatch(stream, Kind.SNAPSHOT, 5, Map.of(), 1, true));
+        assertThat(queues.releaseBatches(1, _ -> {})).isFalse();
+        queues.addBatch(createBatch(stream, Kind.DELTA, 9, Map.of(), 2, true));
+        assertThat(queues.releaseBatches(1, _ -> {})).isTrue();
+        assertThat(queues.copyCut()).containsExactly(9, 9, 9);
+    }
+
+    @Test
     void partitionWithAClockFarAheadStopsNoOther() {
         closeEpoch(0, 1_000_000, 1);
+        queues.recordElapsedTime(EpochFrontier.LAG_TIMEOUT_MS);
         assertThat(releaseCut()).containsExactly(1, 0, 0);
         closeEpoch(1, 1, 4);
         assertThat(releaseCut()).containsExactly(1, 4, 0);

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.candidate;
 
-import com.dellwyn.skyline.engine.assembly.EpochFrontier;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
 import com.dellwyn.skyline.engine.candidate.ShippingCounters;
 import com.dellwyn.skyline.engine.feedback.FilterSet;
@@ -49,6 +48,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
 
     private record ClosedEpoch(long epoch, List<Runnable> entries) {}
 
+    private static final int MAX_SEPARATE_EPOCH_COUNT = 30;
     private static final long MAX_TIMELY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long STARVATION_WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -286,7 +286,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
             epoch = closed.epoch();
             isClosingEpoch = false;
             closed.entries().forEach(Runnable::run);
-            if (index < EpochFrontier.MAX_LAG_EPOCHS) {
+            if (index < MAX_SEPARATE_EPOCH_COUNT) {
                 isClosingEpoch = true;
                 source.sealBatches();
                 if (isClosingEpoch) {

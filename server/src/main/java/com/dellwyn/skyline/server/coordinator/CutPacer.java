@@ -1,8 +1,12 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.assembly.EpochFrontier;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.server.runtime.EpochClock;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a zone assembles a cut: as soon as the last partition has closed an epoch. Much of a tick's cost is fixed, so a
@@ -22,16 +26,38 @@ final class CutPacer {
     /** A tick visits most dense trucks however short it is. */
     private static final int MAX_DENSE_STRIDE = 4;
 
+    /** A longer time between two cuts was a pause of this node, which says nothing about a partition. */
+    private static final int MAX_COUNTED_TICKS = 4;
+
+    private final NodeRuntime runtime;
     private final EpochFrontier frontier;
+    private long lastCutMs;
     private double meanTickNs;
     private int stride = 1;
 
-    CutPacer(int partitionCount) {
+    CutPacer(int partitionCount, NodeRuntime runtime) {
+        this.runtime = runtime;
+        lastCutMs = runtime.getMonotonicMs();
         frontier = new EpochFrontier(partitionCount);
     }
 
     synchronized int getStride() {
         return stride;
+    }
+
+    /** Lets {@code assembler} take the next cut. For the zone's thread only. */
+    @Nullable
+    ZoneLogEntry assembleCut(ZoneAssembler assembler) {
+        long nowMs = runtime.getMonotonicMs();
+        long periodMs = runtime.getTickSchedule().getEpochTick().period().toMillis();
+        assembler.recordElapsedTime(Math.min(nowMs - lastCutMs, MAX_COUNTED_TICKS * periodMs));
+        lastCutMs = nowMs;
+        assembler.setEpochStride(getStride());
+        ZoneLogEntry entry = assembler.assembleCut();
+        synchronized (this) {
+            frontier.raiseEpoch(assembler.getEpoch());
+        }
+        return entry;
     }
 
     /** Returns whether {@code batch} completes the input of a cut. */

@@ -121,6 +121,10 @@ final class PartitionLinks {
         return nowNs - isolationEndNs < 0;
     }
 
+    NodeRuntime getRuntime() {
+        return runtime;
+    }
+
     /** Its streams start at the next tick. */
     synchronized void subscribe(ZoneFeed zone) {
         sourcesByZone.put(zone, new ArrayList<>());

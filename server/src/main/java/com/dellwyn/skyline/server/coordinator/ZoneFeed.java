@@ -46,7 +46,7 @@ final class ZoneFeed implements Upstream {
             MeterRegistry meters,
             Runnable tickRequester) {
         this.tickRequester = tickRequester;
-        pacer = new CutPacer(partitionCount);
+        pacer = new CutPacer(partitionCount, links.getRuntime());
         this.memory = memory;
         this.backlog = backlog;
         this.key = key;
@@ -86,10 +86,9 @@ final class ZoneFeed implements Upstream {
     @Nullable
     ZoneLogEntry assembleCut(ZoneAssembler assembler) {
         deliverBatches(assembler);
-        assembler.setEpochStride(pacer.getStride());
         long refetchCount = assembler.getRefetchCount();
         long suspensionCount = assembler.getSuspensionCount();
-        ZoneLogEntry entry = assembler.assembleCut();
+        ZoneLogEntry entry = pacer.assembleCut(assembler);
         flushFeedback();
         refetchCounter.increment((double) (assembler.getRefetchCount() - refetchCount));
         if (assembler.getSuspensionCount() > suspensionCount) {

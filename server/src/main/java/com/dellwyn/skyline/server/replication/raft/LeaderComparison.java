@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import org.jspecify.annotations.Nullable;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import com.dellwyn.skyline.server.proto.RaftEnvelope.LagProbe;
 import io.microraft.RaftEndpoint;
@@ -8,6 +7,7 @@ import io.microraft.RaftRole;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a leader that is paused, slow or badly connected, long before its timeout, which grows with its delays. A follower
@@ -133,7 +133,8 @@ final class LeaderComparison {
     }
 
     private boolean lagsBehind(int nodeId, int otherNodeId) {
-        return host.timeouts().lagsBehind(nodeId, otherNodeId, getAllowanceMs(), host.loop().getTimeMs());
+        return host.timeouts()
+                .lagsBehind(nodeId, otherNodeId, getAllowanceMs(), host.loop().getTimeMs());
     }
 
     private long getAllowanceMs() {

@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.transport.AdaptiveTimeout;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -223,8 +223,7 @@ public final class RaftReplica<R> implements Replica<R> {
         return submitRequest(result, leader -> {
             // Writes pause during a transfer, so one that cannot succeed is not begun.
             if (nodeId == host.nodeId()
-                    || (leader.isResponsive(nodeId)
-                            && !leader.getComparison().isLagging(nodeId))) {
+                    || (leader.isResponsive(nodeId) && !leader.getComparison().isLagging(nodeId))) {
                 forwardOutcome(leader.getNode().transferLeadership(new NodeEndpoint(nodeId)), result);
             } else {
                 result.completeExceptionally(Failures.createUnknownOutcome(
