@@ -12,7 +12,9 @@ import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.storage.BlockStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * is <em>open</em> if it has pickups of interest within its bound, and <em>guarded</em> if it has some beyond.
  *
  * <p>A <em>partial</em> certificate keeps only the first half of the invariant. Its list gives an upper bound of the
- * probability, and the zone extends it with as many rivals as its queries need.
+ * probability, and the zone extends it with as many rivals as its queries need. A rival is marked as a <em>proof</em> once such a bound
+ * depends on it, by the sign of its slot.
  */
 public final class Certificate {
     private static final int CENTRE = 0;
@@ -39,7 +42,7 @@ public final class Certificate {
     private static final int OPEN_SECTORS = Sectors.COUNT;
 
     private static final int GUARDED_SECTORS = Sectors.COUNT + 1;
-    /** What the last search found: the number of rivals, or the reach of a partial certificate. */
+    /** What the last search found: the number of rivals, or the mean reach of a partial certificate. */
     private static final int BASELINE = Sectors.COUNT + 2;
 
     private static final int REACH = Sectors.COUNT + 3;
@@ -51,6 +54,12 @@ public final class Certificate {
     private static final int PARTIAL_FLAG = 1;
     private static final int PART_FLAG = 2;
     private static final int CROWDED_FLAG = 4;
+
+    /** The bits above the flags have {@link #getMaxPickupCount}. */
+    private static final int FLAG_BITS = 3;
+    /** Ranks a proof before rivals that seem slightly better, whose positions in their bands range from -1 to 1. */
+    private static final float PROOF_BONUS = 0.4f;
+
     private static final int COLUMN_COUNT = 4;
     private static final int CAPACITY_STEP = BlockStore.UNIT / COLUMN_COUNT;
 
@@ -108,6 +117,15 @@ public final class Certificate {
     float getSectorPairReach(int pair) {
         return Sectors.convertToChord(
                 Float.intBitsToFloat(Math.min(getFloorBits(2 * pair), getFloorBits(2 * pair + 1))));
+    }
+
+    /** See {@link Sectors#computeMeanReach}. */
+    float computeMeanReach() {
+        float[] floors = new float[Sectors.COUNT];
+        for (int sector = 0; sector < Sectors.COUNT; sector++) {
+            floors[sector] = Float.intBitsToFloat(getFloorBits(sector));
+        }
+        return Sectors.computeMeanReach(floors);
     }
 
     /** Returns {@link Sectors#unpackFloorBits}, or the bits of a huge floor if the sector is not open. */
@@ -201,12 +219,46 @@ public final class Certificate {
             long undecided = side.compare(VectorOperators.GE, tolerance.neg()).toLong() & maskLanes(count);
             anyUndecided |= undecided;
             for (; undecidedSlots != null && undecided != 0; undecided &= undecided - 1) {
-                undecidedSlots.add((int) data[first + 3 * capacity + Long.numberOfTrailingZeros(undecided)]);
+                undecidedSlots.add((int) Math.abs(data[first + 3 * capacity + Long.numberOfTrailingZeros(undecided)]));
             }
             first += FLOATS.length();
         }
         // Each witness counts as undecided too.
         return Long.signum(anyWitness) + Long.signum(anyUndecided);
+    }
+
+    /**
+     * Sets {@code keys} to the rivals that may dominate a fix for {@code pickup}, without the indices in {@code isSkipped}. Those that
+     * probably dominate most come first; see {@link #getListIndex}. Returns false if one is a witness.
+     */
+    public boolean rankRivals(Direction pickup, BitSet isSkipped, LongArrayList keys) {
+        float dx = (float) (pickup.x() - frame.centreX);
+        float dy = (float) (pickup.y() - frame.centreY);
+        float dz = (float) (pickup.z() - frame.centreZ);
+        float pickupX = frame.projectOnFirstAxis(dx, dy, dz);
+        float pickupY = frame.projectOnSecondAxis(dx, dy, dz);
+        float pickupZ = 1 - (dx * dx + dy * dy + dz * dz) / 2;
+        float sine = (float) Math.sqrt(pickupX * pickupX + pickupY * pickupY) + 1e-12f;
+        keys.clear();
+        boolean hasWitness = false;
+        for (int index = isSkipped.nextClearBit(0); index < rivalCount; index = isSkipped.nextClearBit(index + 1)) {
+            int offset = start + HEADER_SIZE + index;
+            float side = data[offset] * pickupX + data[offset + capacity] * pickupY - pickupZ;
+            float margin = data[offset + 2 * capacity];
+            float tolerance = Math.abs(margin) * sine;
+            if (side >= -tolerance) {
+                hasWitness |= margin > 0 && side > tolerance;
+                float cost = Math.max(0, 2 - side / tolerance - (isProof(index) ? PROOF_BONUS : 0));
+                keys.add((long) Float.floatToRawIntBits(cost) << Integer.SIZE | index);
+            }
+        }
+        Arrays.sort(keys.elements(), 0, keys.size());
+        return !hasWitness;
+    }
+
+    /** Returns the index in the list for a key of {@link #rankRivals}. */
+    public static int getListIndex(long key) {
+        return (int) key;
     }
 
     /** Loads {@code tiles} from a block of {@code blocks}, and returns those that may be within the reach. */
@@ -241,12 +293,17 @@ public final class Certificate {
         data[trailer + FLAGS] = isPart ? PART_FLAG : 0;
     }
 
-    void markPartial(boolean isCrowded, float searchedReach) {
-        data[trailer + FLAGS] += (float) (PARTIAL_FLAG | (isCrowded ? CROWDED_FLAG : 0));
+    void markPartial(boolean isCrowded, float searchedReach, int maxPickupCount) {
+        data[trailer + FLAGS] += (float) (PARTIAL_FLAG | (isCrowded ? CROWDED_FLAG : 0) | maxPickupCount << FLAG_BITS);
         data[trailer + BASELINE] = searchedReach;
     }
 
-    /** Returns the reach that a partial certificate had after its last search of the index. */
+    /** Returns the number of pickups within the bounds of a partial certificate up to which a complete one would cost more. */
+    int getMaxPickupCount() {
+        return (int) data[trailer + FLAGS] >> FLAG_BITS;
+    }
+
+    /** Returns the mean reach that a partial certificate had after its last search of the index. */
     float getSearchedReach() {
         return data[trailer + BASELINE];
     }
@@ -297,7 +354,7 @@ public final class Certificate {
         curve.margin = isPart ? -curve.margin : curve.margin;
     }
 
-    /** Adds the truck in {@code rivalSlot} of {@code index}, which it does not list, to a copy of a partial certificate. */
+    /** Adds the truck in {@code rivalSlot} of {@code index}, which it does not list, as a proof to a copy of a partial certificate. */
     public void addRival(TruckIndex index, int rivalSlot) {
         Curve curve = new Curve();
         fitCurve(curve, index.getTrucks(), rivalSlot);
@@ -308,10 +365,23 @@ public final class Certificate {
                 curve.margin,
                 index.getPlane(),
                 index.getTrucks().getBall(rivalSlot));
+        markProof(rivalCount - 1);
     }
 
     public boolean listsRival(int slot) {
         return findRival(slot) >= 0;
+    }
+
+    /** Appends the slots of the last {@code maxCount} rivals, which are the proofs of a partial certificate if it has enough. */
+    public void collectRivals(int maxCount, IntArrayList result) {
+        for (int index = Math.max(0, rivalCount - maxCount); index < rivalCount; index++) {
+            result.add(getRivalSlot(index));
+        }
+    }
+
+    boolean listsProof(int slot) {
+        int index = findRival(slot);
+        return index >= 0 && isProof(index);
     }
 
     /** Removes the listed rivals from {@code slots[0, count)}, and returns the new count. */
@@ -352,13 +422,34 @@ public final class Certificate {
     }
 
     public int getRivalSlot(int index) {
-        return (int) data[start + HEADER_SIZE + 3 * capacity + index];
+        return (int) Math.abs(data[start + locateSlot(index)]);
+    }
+
+    boolean isProof(int index) {
+        return Float.floatToRawIntBits(data[start + locateSlot(index)]) < 0;
+    }
+
+    void markProof(int index) {
+        markProof(data, start, getSize(), index);
+    }
+
+    /** The same for the certificate of {@code size} floats at {@code offset}, unless its list is too short. */
+    static void markProof(float[] data, int offset, int size, int index) {
+        if (index < (int) data[offset + RIVAL_COUNT]) {
+            int position = offset + HEADER_SIZE + 3 * computeCapacity(size) + index;
+            data[position] = -Math.abs(data[position]);
+        }
+    }
+
+    private int locateSlot(int index) {
+        return HEADER_SIZE + 3 * capacity + index;
     }
 
     /** Returns the index of {@code slot} in the list, or -1. */
     int findRival(int slot) {
         for (int first = 0; first < rivalCount; first += FLOATS.length()) {
             long mask = FloatVector.fromArray(FLOATS, data, start + HEADER_SIZE + 3 * capacity + first)
+                            .abs()
                             .eq((float) slot)
                             .toLong()
                     & maskLanes(rivalCount - first);

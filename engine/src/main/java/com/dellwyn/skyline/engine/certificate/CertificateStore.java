@@ -36,6 +36,17 @@ public final class CertificateStore {
         return Certificate.classify(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot), pickup, null);
     }
 
+    /**
+     * Records that a bound depends on the rival at {@code listIndex} of {@code copy}, which is the certificate of {@code slot} with any
+     * added rivals. Calls may be concurrent with each other and with reads.
+     */
+    public void markProof(int slot, Certificate copy, int listIndex) {
+        if (!copy.isProof(listIndex)) {
+            copy.markProof(listIndex);
+            Certificate.markProof(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot), listIndex);
+        }
+    }
+
     /** Prepares {@link #load} for {@code slots}. */
     public void prefetch(Prefetcher prefetcher, IntArrayList slots, int position) {
         prefetcher.prefetchFloats(blocks, slots, position, 0);

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.certificate;
 
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The curves, before and after one batch, of the rivals of one truck that changed in it. Mutable and reused. */
@@ -14,6 +15,11 @@ public final class Events {
 
     private float[] curves = new float[8 * CURVE_SIZE];
     private int size;
+
+    /** Whether only the events that can raise a bound count, and by event whether its rival was a proof. */
+    private boolean isPartial;
+
+    private final BitSet wasProof = new BitSet();
     private int verdictsBefore;
     private int verdictsAfter;
 
@@ -36,7 +42,10 @@ public final class Events {
         return verdictsAfter;
     }
 
-    /** Returns the tiles of {@code block} but those in which each rival stays a witness or stays harmless. */
+    /**
+     * Returns the tiles of {@code block} but those in which each rival stays a witness or stays harmless. For a partial certificate that
+     * was not built again, returns only those that may have lost a witness or a proof: its members watch for all other changes.
+     */
     public int matchAffected(TileBlock block) {
         int unaffected = TileBlock.ALL;
         verdictsBefore = TileBlock.ALL_CERTAIN;
@@ -46,7 +55,13 @@ public final class Events {
             int after = decideSide(block, offset + CURVE_SIZE);
             verdictsBefore = TileBlock.combineVerdicts(verdictsBefore, before);
             verdictsAfter = TileBlock.combineVerdicts(verdictsAfter, after);
-            unaffected &= (before & after) | (before & after) >>> TileBlock.WIDTH;
+            if (!isPartial || isRebuilt()) {
+                unaffected &= (before & after) | (before & after) >>> TileBlock.WIDTH;
+            } else if (wasProof.get(offset / (2 * CURVE_SIZE))) {
+                unaffected &= after | before >>> TileBlock.WIDTH;
+            } else {
+                unaffected &= after | ~block.matchAnyWitnessed(curves[offset], curves[offset + 1], curves[offset + 2]);
+            }
         }
         return ~unaffected;
     }
@@ -60,7 +75,13 @@ public final class Events {
         return changed | changed >>> TileBlock.WIDTH;
     }
 
-    void reset(int eventCount) {
+    void markProof(int event) {
+        wasProof.set(event);
+    }
+
+    void reset(int eventCount, boolean isNowPartial) {
+        isPartial = isNowPartial;
+        wasProof.clear();
         size = 2 * CURVE_SIZE * eventCount;
         if (curves.length < size) {
             curves = new float[2 * size];

@@ -163,11 +163,11 @@ final class FoundRivals {
         return selectMarked(witnessCount);
     }
 
-    /** The same without parts, whose curves differ in a partial certificate. */
-    int selectOtherTrucks(float[] bounds, int openSectors, int witnessCount) {
+    /** The same for the proofs of {@code previous}, without parts, whose curves differ in a partial certificate. */
+    int selectProofs(float[] bounds, int openSectors, int witnessCount, Certificate previous) {
         Sectors.matchAllSomewhere(a, b, margins, count, bounds, openSectors, marks);
         for (int rival = 0; rival < count; rival++) {
-            marks[rival] = margins[rival] < 0 ? 0 : marks[rival];
+            marks[rival] = margins[rival] < 0 || !previous.listsProof(slots[rival]) ? 0 : marks[rival];
         }
         return selectMarked(witnessCount);
     }

@@ -303,7 +303,7 @@ final class Recertifier {
         }
         certificates.load(slot, after);
         eventCount += rivalSlots.size();
-        events.reset(rivalSlots.size());
+        events.reset(rivalSlots.size(), before.isPartial());
         int lostSectors = 0;
         for (int event = 0; event < rivalSlots.size(); event++) {
             lostSectors |= removeRival(event);
@@ -354,6 +354,9 @@ final class Recertifier {
         if (listIndex < 0) {
             events.setSide(event, false, null);
             return 0;
+        }
+        if (after.isProof(listIndex)) {
+            events.markProof(event);
         }
         after.removeRival(listIndex, curve);
         events.setSide(event, false, curve);

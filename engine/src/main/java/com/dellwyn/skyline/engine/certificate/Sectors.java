@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.certificate;
 import static com.dellwyn.skyline.engine.geometry.Species.FLOATS;
 
 import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.Species;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
@@ -47,7 +48,26 @@ final class Sectors {
     /** A chord beyond the whole sphere. */
     static final float UNBOUNDED = 4;
 
+    /** The range of the floors in a mean reach. A closed sector counts with the highest. */
+    private static final int MIN_FLOOR_BITS = Float.floatToRawIntBits(1);
+
+    private static final int MAX_FLOOR_BITS = Float.floatToRawIntBits((float) (1 / (100 * Direction.METRE)));
+
     private Sectors() {}
+
+    /**
+     * Returns about the geometric mean of the reaches that {@code floors} give. Across a road some sectors reach to the next road,
+     * so their maximum would not show the loss of a near witness.
+     */
+    static float computeMeanReach(float[] floors) {
+        // The bits of a positive float are nearly its logarithm.
+        int sum = 0;
+        for (int sector = 0; sector < COUNT; sector++) {
+            int bits = Float.floatToRawIntBits(floors[sector]);
+            sum += Math.max(MIN_FLOOR_BITS, Math.min(MAX_FLOOR_BITS, bits)) >> Integer.numberOfTrailingZeros(COUNT);
+        }
+        return 1 / Float.intBitsToFloat(sum);
+    }
 
     /** Returns a chord beyond which pickups have less than {@code nearness}. */
     static float convertToChord(float nearness) {

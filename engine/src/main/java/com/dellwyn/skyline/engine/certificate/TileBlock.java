@@ -113,7 +113,7 @@ public final class TileBlock {
             FloatVector slope = a.mul(a).add(b.mul(b)).add(1).sqrt();
             int valid = (int) maskLanes(rest);
             int whole = valid & ~(int) signedMargin.lt(0).toLong();
-            for (int tiles = lanes; tiles != 0; tiles &= tiles - 1) {
+            for (int tiles = lanes & ~pruned; tiles != 0; tiles &= tiles - 1) {
                 int lane = Integer.numberOfTrailingZeros(tiles) & (WIDTH - 1);
                 FloatVector side =
                         a.mul(local[X + lane]).add(b.mul(local[Y + lane])).sub(local[Z + lane]);
@@ -123,6 +123,25 @@ public final class TileBlock {
             }
         }
         return pruned | ~uncertain << WIDTH;
+    }
+
+    /** Returns the tiles with some pickup for which one rival may be a witness. */
+    int matchAnyWitnessed(float a, float b, float margin) {
+        float slope = (float) Math.sqrt(a * a + b * b + 1) + 2 * margin;
+        long mask = 0;
+        for (int lane = 0; lane < WIDTH && margin > 0; lane += FLOATS.length()) {
+            FloatVector highest = FloatVector.fromArray(FLOATS, local, X + lane)
+                    .mul(a)
+                    .add(FloatVector.fromArray(FLOATS, local, Y + lane).mul(b))
+                    .sub(FloatVector.fromArray(FLOATS, local, Z + lane))
+                    .add(FloatVector.fromArray(FLOATS, local, RADIUS + lane).mul(slope));
+            mask |= FloatVector.fromArray(FLOATS, local, SINE + lane)
+                            .mul(margin)
+                            .lt(highest)
+                            .toLong()
+                    << lane;
+        }
+        return margin < Curve.OVERLAP_MARGIN ? (int) mask : 0;
     }
 
     /** Returns the verdicts that one rival gives. */

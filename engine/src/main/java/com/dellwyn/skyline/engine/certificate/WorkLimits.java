@@ -23,7 +23,7 @@ public record WorkLimits(
         int minCloudPickupCount,
         int minOverlapFixCount,
         int maxDenseRivalCount) {
-    public static final WorkLimits DEFAULT = new WorkLimits(8, 256, 16, 64, 48, 200_000, 192, 40_000, 640);
+    public static final WorkLimits DEFAULT = new WorkLimits(8, 256, 2, 64, 48, 200_000, 192, 40_000, 640);
 
     public WorkLimits withMinOverlapFixCount(int count) {
         return new WorkLimits(

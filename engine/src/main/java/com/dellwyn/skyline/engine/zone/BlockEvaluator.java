@@ -4,7 +4,7 @@ import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.model.Candidate;
 
-/** Applies the rivals that a certificate lists to all pickups of a block, and reads each of them once. Mutable and reused. */
+/** Applies the rivals that a sufficient certificate lists to all pickups of a block, and reads each of them once. Mutable and reused. */
 final class BlockEvaluator {
     final PickupBlock pickups = new PickupBlock();
     final BlockProbability probability = new BlockProbability(pickups);
@@ -23,22 +23,16 @@ final class BlockEvaluator {
     }
 
     /**
-     * Sets the {@code lanes} of {@code result} to the share that the listed rivals leave the fixes of {@code fixMask}, before or after the current
-     * batch. A value below {@code cutoffShare} of its lane's cutoff is only an upper bound.
+     * Sets the {@code lanes} of {@code result} to the probability of {@code owner} before or after the current batch. A value below its
+     * lane's cutoff is only an upper bound.
      */
-    void evaluateLanes(
-            int owner,
-            int fixMask,
-            boolean isPrevious,
-            Certificate certificate,
-            int lanes,
-            double cutoffShare,
-            double[] result) {
+    void evaluateLanes(int owner, boolean isPrevious, Certificate certificate, int lanes, double[] result) {
         pickups.fillColumns();
         int unprunedLanes = selectRivals(owner, certificate, lanes);
         int openLanes = unprunedLanes == 0
                 ? 0
-                : probability.reset(owners.readTruck(owner, isPrevious, buffer), fixMask, unprunedLanes, cutoffShare);
+                : probability.reset(
+                        owners.readTruck(owner, isPrevious, buffer), Probability.ALL_FIXES, unprunedLanes, 1);
         if (openLanes != 0) {
             rivals.sortRivals(isPrevious);
         }

@@ -17,7 +17,8 @@ import java.util.Arrays;
  * clouds as wide as itself it stays whole, since their parts would have no witnesses. Mutable and reused.
  */
 final class CloudSplitter implements TruckIndex.GroupVisitor {
-    private static final float MIN_RADIUS = (float) (300 * Direction.METRE);
+    /** A smaller cloud costs its neighbours less than its parts would, which are no witnesses. */
+    private static final float MIN_RADIUS = (float) (1_500 * Direction.METRE);
 
     /** A larger ball is split wherever it is. */
     private static final float MAX_RADIUS = (float) (50_000 * Direction.METRE);

@@ -84,8 +84,7 @@ final class Evaluator {
         int scalarLanes = pickups.getLanes();
         int undecidedLanes = scalarLanes & ~(verdicts | verdicts >>> TileBlock.WIDTH);
         if (certificate != null && Integer.bitCount(undecidedLanes) >= MIN_BLOCK_SIZE) {
-            blockEvaluator.evaluateLanes(
-                    owner, Probability.ALL_FIXES, isPrevious, certificate, undecidedLanes, 1, result);
+            blockEvaluator.evaluateLanes(owner, isPrevious, certificate, undecidedLanes, result);
             meter.addWork(owner, blockEvaluator.probability.takeWork());
             scalarLanes ^= undecidedLanes;
         }

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -26,6 +27,7 @@ final class ProofEvaluator {
     private record Extension(int part, IntList rivals) {}
 
     private static final int NO_LANE = -1;
+    private static final int MAX_PREFETCHED_RIVAL_COUNT = 24;
 
     private record WatchChange(
             int part, Query query, @Nullable Watch watch) {}
@@ -35,10 +37,14 @@ final class ProofEvaluator {
     private final PartTable parts;
     private final PartProver prover;
     private final WorkMeter meter;
-    private final BlockEvaluator block;
+    private final BlockProver block;
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private final List<Extension> extensions = new ArrayList<>();
     private final List<WatchChange> watches = new ArrayList<>();
+
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final IntArrayList prefetchedParts = new IntArrayList();
+    private final Certificate view = new Certificate();
 
     // The loaded owner, by part.
     private final IntArrayList ownParts = new IntArrayList();
@@ -66,7 +72,7 @@ final class ProofEvaluator {
         this.fleet = fleet;
         this.owners = owners;
         this.parts = parts;
-        block = new BlockEvaluator(owners, parts);
+        block = new BlockProver(fleet, owners, parts);
         prover = new PartProver(fleet, owners, parts, limits.maxProofCount());
     }
 
@@ -86,6 +92,31 @@ final class ProofEvaluator {
             }
             fleet.getCertificates().load(part, copies.get(ownParts.size()));
             ownParts.add(part);
+        }
+    }
+
+    /** Prepares the evaluation of {@code upcomingOwners}, so that the cache misses of all overlap. */
+    void prefetchOwners(IntArrayList upcomingOwners) {
+        prefetchedParts.clear();
+        for (int position = 0; position < upcomingOwners.size(); position++) {
+            int part = parts.getFirstPart(upcomingOwners.getInt(position));
+            if (part != PartTable.NONE) {
+                prefetchedParts.add(part);
+            }
+        }
+        for (int position = 0; position < prefetchedParts.size(); position += Prefetcher.GROUP_SIZE) {
+            fleet.getCertificates().prefetch(prefetcher, prefetchedParts, position);
+        }
+        for (int position = 0, count = prefetchedParts.size(); position < count; position++) {
+            fleet.getCertificates().view(prefetchedParts.getInt(position), view);
+            view.collectRivals(MAX_PREFETCHED_RIVAL_COUNT, prefetchedParts);
+        }
+        view.releaseView();
+        for (int position = 0; position < prefetchedParts.size(); position++) {
+            prefetchedParts.set(position, parts.getOwner(prefetchedParts.getInt(position)));
+        }
+        for (int position = 0; position < prefetchedParts.size(); position += Prefetcher.GROUP_SIZE) {
+            owners.trucks.current.prefetch(prefetcher, prefetchedParts, position, ZoneTrucks.TRUCK_PREFETCH_BYTES);
         }
     }
 
@@ -133,8 +164,7 @@ final class ProofEvaluator {
 
     private void boundLanes(int lanes, double cutoffShare) {
         for (int rank = 0; rank < ownParts.size(); rank++) {
-            int fixMask = parts.getFixMask(ownParts.getInt(rank));
-            block.evaluateLanes(loadedOwner, fixMask, false, copies.get(rank), lanes, cutoffShare, blockBounds[rank]);
+            block.boundLanes(ownParts.getInt(rank), truck, copies.get(rank), lanes, cutoffShare, blockBounds[rank]);
             appliedCounts[rank] = copies.get(rank).getRivalCount();
         }
     }

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.PerWorker;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -67,6 +68,11 @@ final class StoredAnswers {
             int first = waveStart;
             waveEnd = findWaveEnd(starts, first);
             parallelism.runRanges(waveEnd - first, ownersPerTask, (worker, from, to) -> {
+                IntArrayList taskOwners = new IntArrayList(to - from);
+                for (int rank = first + from; rank < first + to; rank++) {
+                    taskOwners.add(dirty.getOwner(starts[rank]));
+                }
+                evaluators.get(worker).prefetchOwners(taskOwners);
                 for (int rank = first + from; rank < first + to; rank++) {
                     evaluateOwner(starts[rank], starts[rank + 1], queries, evaluators.get(worker), changes.get(worker));
                 }
