@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.Screenings;
@@ -20,6 +21,8 @@ final class BatchReceiver implements StreamObserver<UpdateBatches> {
     private final ProposalBatcher batcher;
     private final Executor groupExecutor;
     private final ReplyStream replies;
+    private final OwnerHints hints;
+    private final OwnerHints.Cursor hintCursor;
     private final long heapBytes;
 
     /** Must be called in the service method that received {@code call}. */
@@ -27,6 +30,7 @@ final class BatchReceiver implements StreamObserver<UpdateBatches> {
             ServerCallStreamObserver<BatchReplies> call,
             Map<Integer, HostedPartition> partitions,
             ProposalBatcher batcher,
+            OwnerHints hints,
             Executor groupExecutor,
             long heapBytes) {
         this.heapBytes = heapBytes;
@@ -34,6 +38,8 @@ final class BatchReceiver implements StreamObserver<UpdateBatches> {
         this.batcher = batcher;
         this.groupExecutor = groupExecutor;
         this.replies = new ReplyStream(call, groupExecutor, batcher);
+        this.hints = hints;
+        hintCursor = hints.openCursor(replies::addHints);
     }
 
     @Override
@@ -83,7 +89,15 @@ final class BatchReceiver implements StreamObserver<UpdateBatches> {
             replies.addReply(ReplyStream.createScreening(batch, screening));
         }
         if (!Screenings.withdrawsAll(batch, screening)) {
-            batcher.submitBatch(hosted, Screenings.withdrawOperations(batch, screening), replies::addReply);
+            UpdateBatch remaining = Screenings.withdrawOperations(batch, screening);
+            batcher.submitBatch(hosted, remaining, replies::addReply);
+            for (Operation operation : remaining.getOperationsList()) {
+                // Only an operation with a grant can create its truck.
+                if (operation.hasGrant()) {
+                    hints.addArrival(operation.getTruckId(), batch.getPartition());
+                }
+            }
         }
+        hintCursor.sendHints(hosted, batch.getOperationsCount());
     }
 }

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.google.protobuf.ByteString;
+import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
@@ -68,6 +70,7 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     private final ProposalBatcher batcher;
     private final ExportCaptures exports;
     private final RemoteLeaders remotes;
+    private final OwnerHints hints = new OwnerHints();
 
     PartitionService(
             Map<Integer, HostedPartition> partitions,
@@ -91,6 +94,7 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
                 (ServerCallStreamObserver<BatchReplies>) observer,
                 partitions,
                 batcher,
+                hints,
                 groupExecutor,
                 runtime.getMaxHeapBytes());
     }
@@ -190,9 +194,11 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
             }
             // Each new leader of a source repeats its last settlement with every target, and a slow step is retried.
             boolean isDone = hosted.readState(state -> state.getHandoffs().isApplied(command));
-            return StepResponse.newBuilder()
-                    .setSequence(isDone ? hosted.getAppliedSequence() : hosted.commitCommand(command.toBuilder()))
-                    .build();
+            long sequence = isDone ? hosted.getAppliedSequence() : hosted.commitCommand(command.toBuilder());
+            for (ByteString row : command.getAdopt().getTrucks().getRowsList()) {
+                hints.addArrival(Rows.getId(row.toByteArray()), request.getPartition());
+            }
+            return StepResponse.newBuilder().setSequence(sequence).build();
         });
     }
 

@@ -43,6 +43,13 @@ final class ReplyStream {
         }
     }
 
+    /** The hints leave with the next reply. */
+    synchronized void addHints(long[] hints) {
+        for (long hint : hints) {
+            unsentReplies.addOwnerHints(hint);
+        }
+    }
+
     /** Replies leave at their tick. Those of a late commit wait only half a period. */
     private static Tick getReplyTick(TickSchedule schedule) {
         return new Tick(schedule.reply().period().dividedBy(2), schedule.reply().phase());

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import static com.dellwyn.skyline.server.partition.TestUpdates.createPosition;
 import static com.dellwyn.skyline.server.partition.TestUpdates.createPrice;
 import static com.dellwyn.skyline.server.partition.TestUpdates.createRemoval;
@@ -289,6 +291,36 @@ class FleetClientTest {
                 .satisfies(load -> assertThat(load.getSampleLatE7List())
                         .hasSizeBetween(60, 68)
                         .containsOnly(390_000_000));
+    }
+
+    @Test
+    void gatewayLearnsTheOwnersOfTrucksThatItHasNotUpdated() {
+        startCluster(REPLICATED);
+        assertAllApplied(applyUpdates(gateway, listIds(300).map(id -> createTruck(id, 0))));
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        FleetClient other = cluster.createGateway(registry);
+        Counter redirects = registry.counter("skyline.router.redirects");
+        Runnable updateOtherTrucks = () -> {
+            for (int round = 0; round < 3; round++) {
+                assertAllApplied(applyUpdates(
+                        other, IntStream.range(0, 60).mapToObj(index -> createTruck("U" + index, index % 3))));
+            }
+        };
+        Runnable assertNoRedirects = () -> {
+            updateOtherTrucks.run();
+            double redirectCount = redirects.count();
+            assertAllApplied(applyUpdates(other, listIds(400).map(id -> createPrice(id, 1))));
+            assertThat(redirects.count()).isEqualTo(redirectCount);
+        };
+        updateOtherTrucks.run();
+        assertAllApplied(applyUpdates(gateway, listIds(400).skip(300).map(id -> createTruck(id, 0))));
+        assertNoRedirects.run();
+
+        assertAllApplied(applyUpdates(gateway, listIds(400).map(id -> createPosition(id, 1))));
+        await().atMost(TIMEOUT)
+                .until(() -> cluster.getLoads().stream()
+                        .anyMatch(load -> load.getPartition() == 0 && load.getTruckCount() == 20));
+        assertNoRedirects.run();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
@@ -77,11 +78,15 @@ final class PartitionCluster implements AutoCloseable {
 
     /** Returns a gateway with an empty cache. */
     FleetClient createGateway() {
+        return createGateway(new SimpleMeterRegistry());
+    }
+
+    FleetClient createGateway(MeterRegistry registry) {
         gateways.add(new FleetClient(
                 raft.getChannels(GATEWAY_NODE_ID),
                 () -> view,
                 () -> clusterLoad,
-                new SimpleMeterRegistry(),
+                registry,
                 SystemRuntime.INSTANCE));
         return gateways.getLast();
     }

@@ -40,6 +40,7 @@ final class BatchStream implements StreamObserver<BatchReplies> {
 
     private final int nodeId;
     private final Leaders leaders;
+    private final OwnerCache owners;
     private final ScheduledExecutorService executor;
     private final Listener listener;
     private final ClientCallStreamObserver<UpdateBatches> call;
@@ -54,7 +55,8 @@ final class BatchStream implements StreamObserver<BatchReplies> {
     private boolean isClosed;
 
     /** {@code listener} runs on {@code executor}, whose thread must also make all other calls. */
-    BatchStream(int nodeId, Peers peers, Leaders leaders, ScheduledExecutorService executor, Listener listener) {
+    BatchStream(int nodeId, Peers peers, Leaders leaders, OwnerCache owners, ScheduledExecutorService executor, Listener listener) {
+        this.owners = owners;
         this.nodeId = nodeId;
         this.leaders = leaders;
         this.executor = executor;
@@ -124,6 +126,9 @@ final class BatchStream implements StreamObserver<BatchReplies> {
     public void onNext(BatchReplies replies) {
         TaskGuard.scheduleTask(executor, 0, () -> {
             replies.getRepliesList().forEach(isClosed ? this::onLateReply : this::onReply);
+            for (int index = 0; index < replies.getOwnerHintsCount(); index++) {
+                owners.putHint(replies.getOwnerHints(index));
+            }
         });
     }
 

@@ -1,45 +1,90 @@
 package com.dellwyn.skyline.server.partition.routing;
 
+import com.google.common.annotations.VisibleForTesting;
+
 /**
- * The last known owner of each truck, in 4 bytes per truck: a 4-way set-associative table of 16-bit fingerprints.
- * Threads share it without locks, because a wrong or lost entry only costs a redirect.
+ * The last known owner of each truck: a table of {@linkplain #createHint hints} with linear probing, which grows with the
+ * fleet. Readers take no lock, because a wrong or lost entry only costs a redirect. Thread-safe.
  */
 public final class OwnerCache {
     static final int UNKNOWN = -1;
 
-    private static final int WAY_COUNT = 4;
+    private static final int OWNER_BITS = 16;
+    private static final long OWNER_MASK = (1L << OWNER_BITS) - 1;
+    private static final int INITIAL_CAPACITY = 1 << 12;
 
-    /** The table takes 16 MB from a heap of 1 GB on, and a sixty-fourth of a smaller one. */
-    private static final int ENTRY_COUNT =
-            Integer.highestOneBit(Math.clamp(Runtime.getRuntime().maxMemory() >> 8, 1 << 19, 1 << 22));
+    /** The table takes at most a sixteenth of the heap, and 256 MB. */
+    private static final int MAX_CAPACITY =
+            Integer.highestOneBit(Math.clamp(Runtime.getRuntime().maxMemory() / 16 / Long.BYTES, 1 << 18, 1 << 25));
 
-    private static final int OWNER_MASK = 0xffff;
+    private final int maxCapacity;
 
-    /** The fingerprint above owner + 1, or 0. */
-    private final int[] entries = new int[ENTRY_COUNT];
+    /** 0 marks a free entry. At least a quarter are free. */
+    private volatile long[] entries = new long[INITIAL_CAPACITY];
+
+    private int entryCount;
+
+    public OwnerCache() {
+        this(MAX_CAPACITY);
+    }
+
+    @VisibleForTesting
+    OwnerCache(int maxCapacity) {
+        this.maxCapacity = maxCapacity;
+    }
+
+    /** Returns the upper 48 bits of the hash of a truck id, above {@code owner} + 1. */
+    public static long createHint(long hash, int owner) {
+        return (hash & ~OWNER_MASK) | (owner + 1);
+    }
 
     /** Returns the owner for the hash of a truck id, or {@link #UNKNOWN}. */
     public int findOwner(long hash) {
-        int entry = entries[findEntry(hash)];
-        return (entry & ~OWNER_MASK) == getFingerprint(hash) ? (entry & OWNER_MASK) - 1 : UNKNOWN;
+        long[] table = entries;
+        return (int) (table[findIndex(table, hash)] & OWNER_MASK) - 1;
     }
 
     void putOwner(long hash, int owner) {
-        entries[findEntry(hash)] = getFingerprint(hash) | (owner + 1);
+        putHint(createHint(hash, owner));
     }
 
-    /** Returns the index of the matching entry, or else of the one to replace. */
-    private int findEntry(long hash) {
-        int first = (int) hash & (ENTRY_COUNT - WAY_COUNT);
-        for (int index = first; index < first + WAY_COUNT; index++) {
-            if (entries[index] == 0 || (entries[index] & ~OWNER_MASK) == getFingerprint(hash)) {
-                return index;
+    /** In a full table, a new truck replaces the one at its first index, unless that is free. */
+    synchronized void putHint(long hint) {
+        long[] table = entries;
+        int index = findIndex(table, hint);
+        if (table[index] != 0) {
+            table[index] = hint;
+        } else if (entryCount < table.length / 4 * 3) {
+            table[index] = hint;
+            entryCount++;
+        } else if (table.length < maxCapacity) {
+            entries = copyEntries(table, 2 * table.length);
+            putHint(hint);
+        } else if (index != getFirstIndex(table, hint)) {
+            table[getFirstIndex(table, hint)] = hint;
+        }
+    }
+
+    private static long[] copyEntries(long[] table, int capacity) {
+        long[] copy = new long[capacity];
+        for (long entry : table) {
+            if (entry != 0) {
+                copy[findIndex(copy, entry)] = entry;
             }
         }
-        return (int) hash & (ENTRY_COUNT - 1);
+        return copy;
     }
 
-    private static int getFingerprint(long hash) {
-        return (int) (hash >>> 32) & ~OWNER_MASK;
+    /** Returns the index of the matching entry, or else of a free one. */
+    private static int findIndex(long[] table, long hash) {
+        int index = getFirstIndex(table, hash);
+        while (table[index] != 0 && ((table[index] ^ hash) & ~OWNER_MASK) != 0) {
+            index = (index + 1) & (table.length - 1);
+        }
+        return index;
+    }
+
+    private static int getFirstIndex(long[] table, long hash) {
+        return (int) (hash >>> OWNER_BITS) & (table.length - 1);
     }
 }

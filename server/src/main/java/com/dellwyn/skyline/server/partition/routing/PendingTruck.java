@@ -25,6 +25,9 @@ final class PendingTruck {
     final ByteString id;
     final long hash;
 
+    /** What the {@link OwnerCache} returned at the truck's arrival. */
+    int cachedOwner;
+
     /** The partition to which the truck was last routed. */
     int partition;
 

@@ -259,6 +259,7 @@ public final class UpdateRouter implements AutoCloseable {
 
     private void routeByGuess(PendingTruck truck) {
         int owner = owners.findOwner(truck.hash);
+        truck.cachedOwner = owner;
         FieldUpdate update = truck.getNextUpdate();
         if (owner != OwnerCache.UNKNOWN) {
             routeToOwner(truck, owner, null);
@@ -362,7 +363,9 @@ public final class UpdateRouter implements AutoCloseable {
                         && (lastOutcome == Outcome.SEND_TIME_REFUSED || lastOutcome == Outcome.CLOCK_UNCONFIRMED)) {
                     truck.finishNext(reply, endIndex - 1);
                 }
-                owners.putOwner(truck.hash, partition);
+                if (truck.cachedOwner != partition) {
+                    owners.putOwner(truck.hash, partition);
+                }
                 if (!truck.isFinished()) {
                     rerouteTruck(truck, partition, lastOutcome, redirects);
                 }
@@ -414,7 +417,7 @@ public final class UpdateRouter implements AutoCloseable {
         return streams.compute(
                 nodeId,
                 (_, stream) -> stream == null || stream.isClosed()
-                        ? new BatchStream(nodeId, peers, leaders, executor, this::onReply)
+                        ? new BatchStream(nodeId, peers, leaders, owners, executor, this::onReply)
                         : stream);
     }
 

@@ -29,6 +29,7 @@ class BatchStreamTest {
             1,
             peers,
             new Leaders(peers, () -> TestUpdates.createView(List.of(List.of(1)), 0)),
+            new OwnerCache(),
             executor,
             (_, _, reply) ->
                     replyCodes.add(Status.fromCodeValue(reply.getErrorCode()).getCode()));
