@@ -31,6 +31,5 @@ the values, so rows stay equal in every order of arrival, and a tombstone is as 
 The gateway checks the fields, and the truck's log checks the carrier, so a change of carrier cannot race the check. Such an update
 registers no truck, and an absent truck gets the same refusal as a foreign one.
 
-A carrier's token can still send numbered updates with a `first_sent_at_ms` up to 12 hours ahead. When its writer is evicted, that
-raises the partition's watermark, and other writers' retries then end with `UNKNOWN` until they have learned the new time. No
+A carrier's token could send numbered updates with a `first_sent_at_ms` up to 12 hours ahead, which [is now refused](bugs/carrier-raises-send-time-watermark.md). No
 update applies twice.

@@ -173,6 +173,30 @@ class NumberedUpdateTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendTimeOfACarrierRefusesNoOtherWriter(boolean isTimed) {
+        source.nowMs = Duration.ofDays(1_000).toMillis();
+        sendTimeMs = source.nowMs;
+        Operation.Builder creation = createOperation("A", 1, 0, 0);
+        creation.getUpdatesBuilder(0).setCarrierId("C");
+        source.executeOperation(creation);
+        sendTimeMs = source.nowMs + Duration.ofHours(11).toMillis();
+        Operation.Builder ofCarrier = createOperation("A", 2, 0, 0);
+        ofCarrier.getUpdatesBuilder(0).setRequiredCarrierId("C");
+        if (isTimed) {
+            ofCarrier.getUpdatesBuilder(0).setTimeMs(source.nowMs + 1);
+        }
+
+        Outcome outcome = source.executeOperation(ofCarrier).getOutcomes(0);
+        source.nowMs += Duration.ofHours(2).toMillis();
+        source.advanceAge(Duration.ofHours(2));
+
+        sendTimeMs = source.nowMs;
+        assertThat(applyUpdate(source, "B", 3, 0, 0)).isEqualTo(Outcome.APPLIED);
+        assertThat(outcome).isEqualTo(isTimed ? Outcome.APPLIED : Outcome.SEND_TIME_REFUSED);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {-400, -1, 1, 400})
     void retryAppliesOnceAfterTheClockHasStepped(int stepDays) {
         source.nowMs = Duration.ofDays(1_000).toMillis();

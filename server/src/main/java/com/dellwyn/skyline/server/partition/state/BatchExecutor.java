@@ -133,7 +133,8 @@ final class BatchExecutor {
         }
         boolean hasAppeared = false;
         Outcome admission = Outcome.APPLIED;
-        for (FieldUpdate update : operation.getUpdatesList()) {
+        for (FieldUpdate sentUpdate : operation.getUpdatesList()) {
+            FieldUpdate update = state.getRules().limitSendTime(sentUpdate);
             // A retry can apply an update with one of these outcomes. Later updates must not overtake it.
             if (admission != Outcome.NO_MEMORY
                     && admission != Outcome.SEND_TIME_REFUSED

@@ -25,6 +25,9 @@ public final class CurrentRules implements FormatRules {
     /** The formats that expired removals did so after at least this much of a partition's age. */
     private static final long MIN_EXPIRED_REMOVAL_AGE_MS = Duration.ofHours(24).toMillis();
 
+    /** Above the difference of confirmed clocks. Below the interval of evictions, so the watermark cannot outrun the clock. */
+    private static final long MAX_CARRIER_LEAD_MS = 1_500;
+
     private final PartitionState state;
     private HashedRemovals hashedRemovals;
 
@@ -97,6 +100,21 @@ public final class CurrentRules implements FormatRules {
     @Override
     public boolean admitSendTime(UpdateId id) {
         return state.getWriters().acceptsSendTime(id.getFirstSentAtMs(), highestClockMs);
+    }
+
+    /**
+     * A send time can become the watermark, which refuses the updates of all writers, so a carrier's must not be far ahead.
+     * Every partition refuses the time 0. An update with a time of its own only cancels an earlier one, and must still do so.
+     */
+    @Override
+    public FieldUpdate limitSendTime(FieldUpdate update) {
+        long maxTimeMs = state.getWriters().getAcceptedSendTimeMs(highestClockMs) + MAX_CARRIER_LEAD_MS;
+        if (!update.hasRequiredCarrierId() || update.getId().getFirstSentAtMs() <= maxTimeMs) {
+            return update;
+        }
+        FieldUpdate.Builder limited = update.toBuilder();
+        limited.getIdBuilder().setFirstSentAtMs(update.hasTimeMs() ? maxTimeMs : 0);
+        return limited.build();
     }
 
     @Override

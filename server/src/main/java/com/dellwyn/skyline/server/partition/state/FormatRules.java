@@ -36,6 +36,11 @@ public interface FormatRules {
     /** Returns whether the send time of {@code id} lets {@link Writers} tell a first attempt from a repeated one. */
     boolean admitSendTime(UpdateId id);
 
+    /** Returns {@code update} with a {@code first_sent_at_ms} that its sender may store. */
+    default FieldUpdate limitSendTime(FieldUpdate update) {
+        return update;
+    }
+
     /** Returns the row after {@code update}, which is {@code row} itself if nothing changes, or null if it cannot apply. */
     byte @Nullable [] applyUpdate(byte[] row, FieldUpdate update);
 
