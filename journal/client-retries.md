@@ -61,3 +61,19 @@ half of the queries had reconnected to the same busy gateway.
 A reconnect sends every answer whole. For a `Watcher`, applying it cost far more than receiving it (0.2 ms), because each member was
 allocated and put in two maps. A reset now marks the entries that it repeats, and allocates only for the others. With 200 answers of 7,000
 unchanged members, in three alternating runs, the mean per reset went from 3.2, 3.3 and 3.6 ms to 1.8, 1.4 and 1.7 ms, collections included.
+
+## Slow gateways
+
+A gateway that is stopped for 450 of every 500 ms was never silent for 800 ms, so no client left it. The JavaScript and Python clients had only the attempt timeout of 5 s, and the console 15 s.
+
+| option | verdict |
+| --- | --- |
+| A second gateway with a standing connection, whose epochs are compared | Doubles the connections, and a writer has no epochs. |
+| Probing two gateways all the time | 30,000 clients would send 600,000 probes a second. |
+| After 300 ms of waiting, probe the gateway and a witness, and add up the excess | Chosen. A healthy gateway gets one probe, and the witness none. |
+
+- In JavaScript and Python, the excess is a probe's time beyond twice the witness's and 50 ms. At 300 ms a second witness must respond, which excludes a pause of the client.
+  The first version discarded the excess when the slow probe ended during that confirmation, and never left a gateway whose probes took exactly 400 ms.
+- The Java client counts ticks of 100 ms that the gateway misses and one witness does not. It keeps `SilenceDetector`, whose timeout also scales this limit.
+- The console knows one address. It reconnects when its stream has been silent for 1.2 s while that address answers a probe. A WebSocket has no keepalive, and an idle query is listed every 0.9 s, so a shorter time needs a change of the gateway.
+- Not covered: a gateway whose event loops answer probes promptly while its router or its peer links are slow.

@@ -1,5 +1,6 @@
 import { SkylineError, computeBackoffMs, isOutcomeUnknown, isRetryable } from "./errors.js";
 import { encodeMessage } from "./json.js";
+import { SUSPICION_DELAY_MS, SlownessCheck } from "./slowness.js";
 import { TokenSource } from "./token-source.js";
 
 /**
@@ -29,14 +30,17 @@ const CODES_BY_PROXY_STATUS = new Map([
  * @property {boolean} [isStream] The result is the Response, whose body the caller reads.
  */
 
-/** The options and the HTTP transport. All traffic goes to one gateway until that fails. */
+/** The options and the HTTP transport. All traffic goes to one gateway until that fails or is slow. */
 export class Gateways {
   #urls;
   #index;
   #WebSocket;
-  /** @type {Set<AbortController>} */
-  #requests = new Set();
+  #slownessCheck;
+  /** @type {Map<AbortController, string>} The gateway of each request in progress. */
+  #requests = new Map();
   isClosed = false;
+  /** @type {((url: string, error: SkylineError) => void) | undefined} */
+  onSlowGateway;
 
   /** @param {ClientOptions} options */
   constructor({ urls, token, timeoutMs = 30_000, attemptTimeoutMs = 5000, maxAgeMs = 2000, WebSocket }) {
@@ -54,6 +58,7 @@ export class Gateways {
     }
     this.#urls = urls.map((url) => url.replace(/\/$/, ""));
     this.#index = Math.floor(Math.random() * urls.length);
+    this.#slownessCheck = new SlownessCheck(this.#urls, (url) => this.probeGateway(url, attemptTimeoutMs));
     this.tokens = new TokenSource(token);
     this.#WebSocket = WebSocket;
     this.timeoutMs = timeoutMs;
@@ -72,6 +77,29 @@ export class Gateways {
   recordFailure(url) {
     if (url === this.currentUrl) {
       this.#index = (this.#index + 1) % this.#urls.length;
+    }
+  }
+
+  /**
+   * Rejects unless the gateway responds in time.
+   * @param {string} url
+   * @param {number} timeoutMs
+   */
+  probeGateway(url, timeoutMs) {
+    return this.fetchText(url, "/reachz", undefined, timeoutMs);
+  }
+
+  /**
+   * Selects another gateway, and fails the calls to `url`, if `url` proves much slower than that one.
+   * @param {string} url
+   */
+  async leaveIfSlow(url) {
+    const replacement = url === this.currentUrl ? await this.#slownessCheck.findReplacement(url) : undefined;
+    if (replacement && url === this.currentUrl) {
+      this.#index = this.#urls.indexOf(replacement);
+      const error = new SkylineError("UNAVAILABLE", `${url} is silent or slow, and ${replacement} responds`);
+      this.#requests.forEach((requestUrl, request) => requestUrl === url && request.abort(error));
+      this.onSlowGateway?.(url, error);
     }
   }
 
@@ -190,6 +218,12 @@ export class Gateways {
     const url = this.currentUrl;
     const attemptMs = Math.min(this.attemptTimeoutMs * 2 ** timeoutCount + waitMs, deadlineMs - performance.now());
     const timeoutMs = Math.max(1, Math.ceil(attemptMs));
+    const startMs = performance.now();
+    const suspicionTimer = setInterval(() => {
+      if (performance.now() - startMs >= waitMs) {
+        void this.leaveIfSlow(url);
+      }
+    }, SUSPICION_DELAY_MS);
     try {
       return isStream
         ? await this.#fetchResponse(url, path, body, timeoutMs, async (response) => response)
@@ -201,6 +235,8 @@ export class Gateways {
         this.recordFailure(url);
       }
       throw error;
+    } finally {
+      clearInterval(suspicionTimer);
     }
   }
 
@@ -230,7 +266,7 @@ export class Gateways {
     const timer = setTimeout(() => {
       request.abort(new SkylineError("DEADLINE_EXCEEDED", `${url}${path} did not respond within ${timeoutMs} ms`));
     }, timeoutMs);
-    this.#requests.add(request);
+    this.#requests.set(request, url);
     // Probes need no token, and say nothing about one.
     const tokenRequest = path.startsWith("/v1/") ? this.tokens.getToken() : undefined;
     try {
@@ -262,7 +298,7 @@ export class Gateways {
 
   close() {
     this.isClosed = true;
-    this.#requests.forEach((request) => request.abort(createClosedError()));
+    this.#requests.forEach((_, request) => request.abort(createClosedError()));
   }
 }
 

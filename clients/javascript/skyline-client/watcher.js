@@ -4,11 +4,15 @@
 import { SkylineError, computeBackoffMs } from "./errors.js";
 import { createClosedError } from "./gateways.js";
 import { encodeMessage } from "./json.js";
+import { SUSPICION_DELAY_MS, sleepFor } from "./slowness.js";
 
 const TICK_INTERVAL_MS = 100;
 const SYNC_INTERVAL_MS = 1000;
 const CUT_OFF_CHECK_INTERVAL_MS = 500;
 const MAX_SILENCE_DOUBLING_COUNT = 4;
+
+/** A gateway lists each answered query at least once a second. */
+const MAX_FRAME_INTERVAL_MS = 1200;
 const ACCESS_ERROR_CODES = ["UNAUTHENTICATED", "PERMISSION_DENIED"];
 
 /** The gateway closes the connection at a larger message. */
@@ -25,6 +29,8 @@ const MIN_BACKWARD_STEP_MS = 250;
  * @property {WebSocket} [socket] Set once there is a token.
  * @property {boolean} isOpen
  * @property {number} lastMessageMs
+ * @property {number} lastIntervalMs The time between the last two messages.
+ * @property {number} lastSuspicionMs
  * @property {number} lastSyncMs
  * @property {number} lastFreshMs When a fresh frame last arrived, or another gateway was last looked for.
  * @property {number} [lastCutOffCheckMs]
@@ -51,6 +57,11 @@ export class Watcher {
   /** @param {Gateways} gateways */
   constructor(gateways) {
     this.#gateways = gateways;
+    gateways.onSlowGateway = (url, error) => {
+      if (this.#connection?.url === url) {
+        this.#reconnect(this.#connection, error);
+      }
+    };
     this.maxAgeMs = gateways.maxAgeMs;
     this.timeoutMs = gateways.timeoutMs;
   }
@@ -157,6 +168,15 @@ export class Watcher {
   #checkConnection(connection) {
     const { url } = connection;
     const nowMs = this.getTimeMs();
+    // An idle fleet has long intervals between frames.
+    const suspicionMs = Math.min(MAX_FRAME_INTERVAL_MS, SUSPICION_DELAY_MS + connection.lastIntervalMs);
+    const isSuspect =
+      nowMs - connection.lastMessageMs >= suspicionMs || connection.lastMessageMs > connection.lastFreshMs;
+    if (isSuspect && nowMs - connection.lastSuspicionMs >= SUSPICION_DELAY_MS) {
+      connection.lastSuspicionMs = nowMs;
+      void this.#gateways.leaveIfSlow(url);
+      void this.#reconnectIfOnlyStreamIsSilent(connection);
+    }
     // A first answer can take longer than the timeout, so the timeout grows until one arrives.
     const timeoutMs = this.#gateways.attemptTimeoutMs * 2 ** Math.min(this.#silenceCount, MAX_SILENCE_DOUBLING_COUNT);
     if (nowMs - connection.lastMessageMs > timeoutMs) {
@@ -170,6 +190,30 @@ export class Watcher {
           this.#reconnect(connection, new SkylineError("UNAVAILABLE", `${url} is stale, and another gateway is ready`));
         }
       });
+    }
+  }
+
+  /**
+   * Behind a load balancer, a probe can reach another gateway than the stream does.
+   * @param {Connection} connection
+   */
+  async #reconnectIfOnlyStreamIsSilent(connection) {
+    const { url, lastMessageMs } = connection;
+    // A large message arrives only as a whole.
+    if (
+      this.getTimeMs() - lastMessageMs < MAX_FRAME_INTERVAL_MS * 2 ** this.#silenceCount ||
+      [...this.#queries].some((query) => query.hasUnansweredCommand || query.state === "disconnected")
+    ) {
+      return;
+    }
+    const isServing = await this.#gateways.probeGateway(url, SUSPICION_DELAY_MS).then(Boolean, () => false);
+    await sleepFor(TICK_INTERVAL_MS);
+    if (isServing && connection === this.#connection && connection.lastMessageMs === lastMessageMs) {
+      this.#silenceCount++;
+      this.#reconnect(
+        connection,
+        new SkylineError("UNAVAILABLE", `the stream from ${url} is silent, but ${url} responds`),
+      );
     }
   }
 
@@ -187,6 +231,8 @@ export class Watcher {
       tokenRequest,
       isOpen: false,
       lastMessageMs: nowMs,
+      lastIntervalMs: 0,
+      lastSuspicionMs: nowMs,
       lastSyncMs: nowMs,
       lastFreshMs: nowMs,
     };
@@ -265,6 +311,7 @@ export class Watcher {
    */
   #onFrame(connection, frame) {
     const nowMs = this.getTimeMs();
+    connection.lastIntervalMs = nowMs - connection.lastMessageMs;
     connection.lastMessageMs = nowMs;
     if (frame.error) {
       const { code, message, query_id } = frame.error;

@@ -1,15 +1,17 @@
 import asyncio
+import contextlib
 import json
 import random
 import re
 import ssl
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Any
 
 import aiohttp
 
 from ._errors import RETRYABLE_CODES, UNKNOWN_OUTCOME_CODES, SkylineError, compute_backoff_seconds, create_closed_error
+from ._slowness import SUSPICION_DELAY_SECONDS, SlownessCheck, find_first_suitable
 from ._token_source import TokenSource
 
 _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, check_circular=False)
@@ -52,7 +54,7 @@ def _parse_error(url: str, status: int, content: bytes) -> SkylineError:
 
 
 class Gateways:
-    """The transport. All traffic goes to one gateway until that fails."""
+    """The transport. All traffic goes to one gateway until that fails or is slow."""
 
     def __init__(
         self,
@@ -73,18 +75,68 @@ class Gateways:
         self._call_session = _create_session(ssl_context)
         # Slow calls can hold every connection of their pool, which must not delay the watcher's socket and probes.
         self._watch_session = _create_session(ssl_context)
+        self._slowness_check = SlownessCheck(self._urls, lambda url: self.is_serving(url, attempt_timeout_seconds))
+        self._check_task: asyncio.Task[None] | None = None
+        self._urls_by_scope: dict[asyncio.Timeout, str] = {}
 
     @property
     def is_closed(self) -> bool:
         return self._call_session.closed
 
     async def close(self) -> None:
+        if self._check_task:
+            self._check_task.cancel()
+            await asyncio.wait([self._check_task])
         await asyncio.gather(self._call_session.close(), self._watch_session.close())
 
     def record_failure(self, url: str) -> None:
         """Selects the next gateway, unless an earlier failure of url has done so."""
         if url == self.current_url:
             self.current_url = self._urls[(self._urls.index(url) + 1) % len(self._urls)]
+
+    def suspect_gateway(self, url: str) -> None:
+        """Selects another gateway in the background, and fails each use of url, if url proves much slower than that."""
+        is_checking = self._check_task is not None and not self._check_task.done()
+        if url == self.current_url and len(self._urls) > 1 and not is_checking and not self.is_closed:
+            self._check_task = asyncio.create_task(self._leave_if_slow(url))
+
+    @contextlib.asynccontextmanager
+    async def use_gateway(self, url: str, suspicion_delay_seconds: float | None = None) -> AsyncIterator[None]:
+        """Ends its body with UNAVAILABLE if url proves slow. It suspects url periodically after the delay."""
+        loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle | None = None
+
+        def repeat_suspicion() -> None:
+            nonlocal timer
+            self.suspect_gateway(url)
+            timer = loop.call_later(SUSPICION_DELAY_SECONDS, repeat_suspicion)
+
+        if suspicion_delay_seconds is not None:
+            timer = loop.call_later(suspicion_delay_seconds, repeat_suspicion)
+        scope = asyncio.timeout(None)
+        try:
+            async with scope:
+                self._urls_by_scope[scope] = url
+                yield
+        except TimeoutError as cause:
+            if scope.expired():
+                raise SkylineError("UNAVAILABLE", f"{url} is silent or slow, and another gateway responds") from cause
+            raise
+        finally:
+            self._urls_by_scope.pop(scope, None)
+            if timer:
+                timer.cancel()
+
+    async def is_serving(self, url: str, timeout_seconds: float) -> bool:
+        return await self._fetch_probe(url, "/reachz", timeout_seconds) is not None
+
+    async def _leave_if_slow(self, url: str) -> None:
+        replacement = await self._slowness_check.find_replacement(url)
+        if replacement and url == self.current_url:
+            self.current_url = replacement
+            for scope, scope_url in self._urls_by_scope.items():
+                if scope_url == url and not scope.expired():
+                    scope.reschedule(0)
 
     async def select_ready_alternative(self, url: str) -> bool:
         """Selects a ready gateway other than url, and returns whether there is one."""
@@ -99,28 +151,19 @@ class Gateways:
         )
 
     async def _select_alternative(self, url: str, path: str, expected: bytes) -> bool:
-        """Takes the first suitable response, so a silent gateway causes no delay."""
-
-        async def probe_gateway(other: str) -> str | None:
-            return other if await self._is_probe_response(other, path, expected) else None
-
-        probes = [asyncio.create_task(probe_gateway(other)) for other in self._urls if other != url]
-        try:
-            for probe in asyncio.as_completed(probes):
-                if selected_url := await probe:
-                    self.current_url = selected_url
-                    return True
-            return False
-        finally:
-            for task in probes:
-                task.cancel()
+        others = [other for other in self._urls if other != url]
+        selected_url = await find_first_suitable(others, lambda other: self._is_probe_response(other, path, expected))
+        self.current_url = selected_url or self.current_url
+        return selected_url is not None
 
     async def _is_probe_response(self, url: str, path: str, expected: bytes) -> bool:
+        return await self._fetch_probe(url, path, self.attempt_timeout_seconds) == expected
+
+    async def _fetch_probe(self, url: str, path: str, timeout_seconds: float) -> bytes | None:
         try:
-            body = await self.fetch_body(self._watch_session, url, path, None, self.attempt_timeout_seconds)
-            return body.strip() == expected
+            return (await self.fetch_body(self._watch_session, url, path, None, timeout_seconds)).strip()
         except SkylineError:
-            return False
+            return None
 
     async def open_socket(self, url: str, token: str | None) -> aiohttp.ClientWebSocketResponse:
         try:
@@ -183,9 +226,10 @@ class Gateways:
         attempt_timeout_seconds = self.attempt_timeout_seconds * 2 ** min(timeout_count, 16) + wait_seconds
         timeout_seconds = min(attempt_timeout_seconds, deadline - time.monotonic())
         try:
-            if is_stream:
-                return (await self._fetch_response(self._call_session, url, path, body, timeout_seconds, True))[0]
-            return json.loads(await self.fetch_body(self._call_session, url, path, body, timeout_seconds))
+            async with self.use_gateway(url, wait_seconds + SUSPICION_DELAY_SECONDS):
+                if is_stream:
+                    return (await self._fetch_response(self._call_session, url, path, body, timeout_seconds, True))[0]
+                return json.loads(await self.fetch_body(self._call_session, url, path, body, timeout_seconds))
         except ValueError as cause:
             self.record_failure(url)
             raise SkylineError("UNKNOWN", f"{url}{path} is not JSON") from cause

@@ -10,6 +10,7 @@ import aiohttp
 
 from ._errors import RETRYABLE_CODES, SkylineError, compute_backoff_seconds, create_closed_error
 from ._gateways import Gateways, encode_message
+from ._slowness import SUSPICION_DELAY_SECONDS
 from ._standing_query import StandingQuery
 
 _TICK_SECONDS = 0.1
@@ -17,6 +18,8 @@ _CLOSE_TIMEOUT_SECONDS = 0.1
 _SYNC_INTERVAL_MS = 1000
 _CUT_OFF_CHECK_INTERVAL_SECONDS = 0.5
 _MAX_SILENCE_DOUBLING_COUNT = 4
+# A gateway lists each answered query at least once a second.
+_MAX_FRAME_INTERVAL_MS = 1200
 # The gateway closes the connection at a larger message.
 _MAX_MESSAGE_BYTES = 1 << 20
 # A smaller decrease of the system clock's offset is jitter, which must not accumulate.
@@ -39,7 +42,7 @@ class Watcher:
         self._stale_frame_event = asyncio.Event()
         self._failure_count = 0
         self._silence_count = 0
-        self._last_message_ms = self._last_fresh_ms = self._last_sync_ms = 0
+        self._last_message_ms = self._last_fresh_ms = self._last_sync_ms = self._last_interval_ms = 0
         self._monotonic_origin = time.monotonic()
         self._system_offset_seconds = time.time()
         self._sleep_seconds = 0.0
@@ -124,14 +127,17 @@ class Watcher:
     async def _run_connection(self, url: str, token: str | None) -> None:
         """Returns when no query is left, and raises when the connection fails."""
         async with asyncio.timeout(self._gateways.attempt_timeout_seconds):
-            socket = await self._gateways.open_socket(url, token)
+            async with self._gateways.use_gateway(url, SUSPICION_DELAY_SECONDS):
+                socket = await self._gateways.open_socket(url, token)
         self._commands = asyncio.Queue()
         self._last_message_ms = self._last_fresh_ms = self.get_time_ms()
         self._sync_clock()
         jobs = [self._write_commands(socket, self._commands), self._read_frames(socket, url), self._run_timers(url)]
-        tasks = [asyncio.create_task(job) for job in (*jobs, self._leave_if_stale(url), self._leave_if_cut_off(url))]
+        jobs += [self._leave_if_stale(url), self._leave_if_cut_off(url), self._leave_if_silent(url)]
+        tasks = [asyncio.create_task(job) for job in jobs]
         try:
-            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            async with self._gateways.use_gateway(url):
+                done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             done.pop().result()
         finally:
             self._commands = None
@@ -176,6 +182,27 @@ class Watcher:
             if is_stale and await self._gateways.select_ready_alternative(url) and self._last_fresh_ms == fresh_ms:
                 raise SkylineError("UNAVAILABLE", f"{url} is stale, and another gateway is ready")
 
+    async def _leave_if_silent(self, url: str) -> None:
+        while True:
+            await asyncio.sleep(_TICK_SECONDS)
+            message_ms = self._last_message_ms
+            silence_ms = self.get_time_ms() - message_ms
+            # An idle fleet has long intervals between frames.
+            suspicion_ms = min(_MAX_FRAME_INTERVAL_MS, 1000 * SUSPICION_DELAY_SECONDS + self._last_interval_ms)
+            if silence_ms < suspicion_ms and self._last_fresh_ms == message_ms:
+                continue
+            self._gateways.suspect_gateway(url)
+            # Behind a load balancer, a probe can reach another gateway than the stream does. A large message arrives
+            # only as a whole.
+            is_overdue = silence_ms >= _MAX_FRAME_INTERVAL_MS * 2 ** self._silence_count and not any(
+                query._has_unanswered_command() or query.state == "disconnected" for query in self._queries
+            )
+            is_serving = is_overdue and await self._gateways.is_serving(url, SUSPICION_DELAY_SECONDS)
+            await asyncio.sleep(_TICK_SECONDS)
+            if is_serving and self._last_message_ms == message_ms:
+                self._silence_count += 1
+                raise SkylineError("UNAVAILABLE", f"the stream from {url} is silent, but {url} responds")
+
     async def _leave_if_cut_off(self, url: str) -> None:
         while True:
             self._stale_frame_event.clear()
@@ -197,7 +224,9 @@ class Watcher:
             self._queries_by_id[query_id]._handle_error(SkylineError(code, message))
 
     def _apply_frame(self, frame: Any) -> None:
-        now_ms = self._last_message_ms = self.get_time_ms()
+        now_ms = self.get_time_ms()
+        self._last_interval_ms = now_ms - self._last_message_ms
+        self._last_message_ms = now_ms
         if error := frame.get("error"):
             if not error.get("query_id") and error["code"] in ("UNAUTHENTICATED", "PERMISSION_DENIED"):
                 raise SkylineError(error["code"], error["message"])

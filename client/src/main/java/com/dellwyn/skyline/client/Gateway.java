@@ -16,6 +16,9 @@ final class Gateway {
     /** Written by the {@link GatewayMonitor}. */
     volatile boolean isSilent;
 
+    /** Written by the {@link GatewayMonitor}. */
+    volatile boolean isSlow;
+
     /** Whether it does not reach a partition that another gateway reaches. Written by its {@link CutOffCheck}. */
     volatile boolean isCutOff;
 
@@ -46,14 +49,14 @@ final class Gateway {
     }
 
     boolean isUsable() {
-        return !isSilent && !isCutOff;
+        return !isSilent && !isSlow && !isCutOff;
     }
 
     void cancelCalls() {
-        Status status = Status.UNAVAILABLE.withDescription(url
-                + (isSilent
-                        ? " is silent, and another gateway responds"
-                        : " does not reach a partition that another gateway reaches"));
+        String cause = isSilent || isSlow
+                ? (isSilent ? " is silent" : " is slow") + ", and another gateway responds"
+                : " does not reach a partition that another gateway reaches";
+        Status status = Status.UNAVAILABLE.withDescription(url + cause);
         cancelHandlers.forEach(handler -> handler.accept(status));
     }
 

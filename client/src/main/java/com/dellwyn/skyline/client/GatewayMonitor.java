@@ -13,9 +13,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
- * Runs a {@link SilenceDetector} and the {@link CutOffCheck}s until it is interrupted: it sends their probes, and cancels
+ * Runs a {@link SilenceDetector}, a {@link SlownessDetector} and the {@link CutOffCheck}s until it is interrupted: it sends their probes, and cancels
  * the calls of unusable gateways.
  */
 final class GatewayMonitor implements Runnable {
@@ -29,6 +30,7 @@ final class GatewayMonitor implements Runnable {
     private final Function<Gateway, List<Gateway>> alternatives;
     private final Duration maxTimeout;
     private final SilenceDetector detector;
+    private final SlownessDetector slownessDetector;
 
     /** Probes have their own connections, so that they do not wait behind updates. */
     private final Map<Gateway, ManagedChannel> probeChannels = new ConcurrentHashMap<>();
@@ -52,6 +54,7 @@ final class GatewayMonitor implements Runnable {
         this.alternatives = alternatives;
         this.maxTimeout = maxTimeout;
         detector = new SilenceDetector(gateways.size(), maxTimeout.toMillis());
+        slownessDetector = new SlownessDetector(gateways.size());
     }
 
     @Override
@@ -70,14 +73,17 @@ final class GatewayMonitor implements Runnable {
     }
 
     private void advanceTick() {
-        detector.advanceTick(
-                        index -> gateways.get(index).hasCalls(),
-                        index -> gateways.get(index).takeResponse())
+        List<Boolean> responses = gateways.stream().map(Gateway::takeResponse).toList();
+        IntPredicate isInUse = index -> gateways.get(index).hasCalls();
+        detector.advanceTick(isInUse, responses::get).forEach(index -> startProbe(gateways.get(index)));
+        slownessDetector.advanceTick(isInUse, responses::get, detector.getProbeTimeoutTicks()).stream()
+                .filter(index -> !detector.isSilent(index))
                 .forEach(index -> startProbe(gateways.get(index)));
         for (int index = 0; index < gateways.size(); index++) {
             Gateway gateway = gateways.get(index);
             boolean wasSilent = gateway.isSilent;
             gateway.isSilent = detector.isSilent(index);
+            gateway.isSlow = slownessDetector.isSlow(index);
             if (gateway.isSilent && !wasSilent) {
                 silenceHandler.accept(gateway);
             }
@@ -86,6 +92,7 @@ final class GatewayMonitor implements Runnable {
             }
             if (gateway.needsCutOffCheck) {
                 gateway.needsCutOffCheck = false;
+                slownessDetector.suspectGateway(index);
                 cutOffChecks.compute(
                         gateway, (key, check) -> check != null && check.isAlive() ? check : startCutOffCheck(gateway));
             }

@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Selects gateways in rotation, skips those that are silent, are cut off or failed recently, and opens channels to them. */
+/** Selects gateways in rotation, skips those that are silent, slow or cut off or failed recently, and opens channels to them. */
 final class GatewayPool implements AutoCloseable {
     private static final int MAX_MESSAGE_BYTES = 1 << 30;
     private static final long EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(1);

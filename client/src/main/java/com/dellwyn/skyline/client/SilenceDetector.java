@@ -54,6 +54,11 @@ final class SilenceDetector {
         probeTimeoutTicks = (double) maxProbeTimeoutTicks;
     }
 
+    /** Returns for how many ticks a probe may be unanswered. It rises after slow responses. */
+    double getProbeTimeoutTicks() {
+        return probeTimeoutTicks;
+    }
+
     boolean isSilent(int index) {
         return gateways.get(index).isSilent;
     }

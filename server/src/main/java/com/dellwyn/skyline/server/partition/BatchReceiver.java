@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.server.partition;
 
-import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.Screenings;
 import com.dellwyn.skyline.server.proto.partition.BatchReplies;
+import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.partition;
 
-import java.util.Objects;
 import com.dellwyn.skyline.server.partition.routing.OwnerCache;
 import com.dellwyn.skyline.server.partition.state.RowRange;
 import com.dellwyn.skyline.server.partition.state.Rows;
@@ -9,6 +8,7 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 

@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.server.partition;
 
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import static com.dellwyn.skyline.server.partition.TestUpdates.createPosition;
 import static com.dellwyn.skyline.server.partition.TestUpdates.createPrice;
 import static com.dellwyn.skyline.server.partition.TestUpdates.createRemoval;
@@ -29,6 +27,8 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.partition;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
@@ -11,6 +10,7 @@ import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.replication.RaftTestCluster;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,11 +83,7 @@ final class PartitionCluster implements AutoCloseable {
 
     FleetClient createGateway(MeterRegistry registry) {
         gateways.add(new FleetClient(
-                raft.getChannels(GATEWAY_NODE_ID),
-                () -> view,
-                () -> clusterLoad,
-                registry,
-                SystemRuntime.INSTANCE));
+                raft.getChannels(GATEWAY_NODE_ID), () -> view, () -> clusterLoad, registry, SystemRuntime.INSTANCE));
         return gateways.getLast();
     }
 

@@ -55,7 +55,13 @@ final class BatchStream implements StreamObserver<BatchReplies> {
     private boolean isClosed;
 
     /** {@code listener} runs on {@code executor}, whose thread must also make all other calls. */
-    BatchStream(int nodeId, Peers peers, Leaders leaders, OwnerCache owners, ScheduledExecutorService executor, Listener listener) {
+    BatchStream(
+            int nodeId,
+            Peers peers,
+            Leaders leaders,
+            OwnerCache owners,
+            ScheduledExecutorService executor,
+            Listener listener) {
         this.owners = owners;
         this.nodeId = nodeId;
         this.leaders = leaders;
