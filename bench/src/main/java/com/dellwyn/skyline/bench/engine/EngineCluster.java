@@ -3,6 +3,7 @@ package com.dellwyn.skyline.bench.engine;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
+import com.dellwyn.skyline.engine.candidate.ShippingCounters;
 import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Point;
@@ -21,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -160,8 +162,13 @@ final class EngineCluster implements Upstream {
     }
 
     long countShippedChanges() {
+        return sumCounters(ShippingCounters::getShippedCount);
+    }
+
+    long sumCounters(ToLongFunction<ShippingCounters> counter) {
         return sources.stream()
-                .mapToLong(source -> source.getCounters().getShippedCount())
+                .map(CandidateSource::getCounters)
+                .mapToLong(counter)
                 .sum();
     }
 

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.engine;
 
+import com.dellwyn.skyline.engine.candidate.ShippingCounters;
 import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.Map;
@@ -22,6 +23,12 @@ final class WorkCounters {
                 dense.factorCount(),
                 "shipped",
                 cluster.countShippedChanges(),
+                "partition_reviews",
+                cluster.sumCounters(ShippingCounters::getReviewCount),
+                "partition_searches",
+                cluster.sumCounters(ShippingCounters::getSearchCount),
+                "filter_tests",
+                cluster.sumCounters(ShippingCounters::getFilterTestCount),
                 "refetches",
                 cluster.countRefetches(),
                 "window_refills",

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.candidate;
 
+import com.dellwyn.skyline.engine.feedback.DistanceScale;
 import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.feedback.HiddenTrucks;
 import com.dellwyn.skyline.engine.geometry.Area;
@@ -10,31 +11,40 @@ import com.dellwyn.skyline.engine.stream.Inventory;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /** What one zone holds of one partition. Each truck that reaches the zone is either shipped or hidden by its filters. */
 final class CandidateStream {
-    /**
-     * A shipped truck is tested against the filters when it changes. So that idle ones are too, each generation tests
-     * those among this share of the slots.
-     */
-    private static final int SWEEP_DIVISOR = 1_024;
+    /** New filters may hide shipped trucks, so a sweep tests these again, this many times while all filters are replaced once. */
+    private static final double SWEEPS_PER_TURNOVER = 2;
 
-    /** The same for the first sweep after an inventory, which may be that of a larger zone. */
-    private static final int FIRST_SWEEP_DIVISOR = 64;
+    /** After an inventory, which may be that of a larger zone, each generation tests at least this share until all were tested. */
+    private static final double FIRST_SWEEP_SHARE = 1.0 / 64;
 
-    /** The buffers for one truck and for the changes of a batch. */
+    /** A generation that changes this share of the cells is tested against all shipped trucks. */
+    private static final double LARGE_CHANGE_SHARE = 1.0 / 8;
+
+    /** The buffer for the changes of a batch. */
     private static final int FIXED_BYTES = 8 << 10;
 
     final Area area;
     final SlotChanges changes = new SlotChanges();
 
+    /** The index in its {@link StreamSet}, or -1 before it is added. */
+    int index = -1;
+
     private final ShippingCounters counters;
     private final TruckStore trucks;
     private final BitSet isShipped = new BitSet();
+
+    /** The shipped trucks that the sweep tests. */
+    private final BitSet isHideable = new BitSet();
+
     private final HiddenTrucks hidden;
-    private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
+    private boolean isStarted;
     private int sweepSlot;
-    private int sweepDivisor = SWEEP_DIVISOR;
+    private boolean isFirstSweep;
 
     CandidateStream(Area area, TruckStore trucks, ShippingCounters counters) {
         this.trucks = trucks;
@@ -44,7 +54,20 @@ final class CandidateStream {
     }
 
     long countBytes() {
-        return FIXED_BYTES + isShipped.size() / Byte.SIZE + hidden.countBytes();
+        return FIXED_BYTES + (isShipped.size() + isHideable.size()) / Byte.SIZE + hidden.countBytes();
+    }
+
+    /** Returns whether the snapshot has been written. */
+    boolean isStarted() {
+        return isStarted;
+    }
+
+    DistanceScale getScale() {
+        return hidden.getScale();
+    }
+
+    IntStream streamShippedSlots() {
+        return isShipped.stream();
     }
 
     long getGeneration() {
@@ -53,11 +76,12 @@ final class CandidateStream {
 
     /**
      * Starts the stream with the trucks in {@code reachingSlots}, and sends the slots in which those that are not hidden
-     * differ from the zone's encoded {@code inventory}. {@code digests} are by slot. A truck that the zone holds stays
+     * differ from the zone's encoded {@code inventory}. {@code digests} and {@code hidingKeys} are by slot. A truck that the zone holds stays
      * shipped until the sweep, because its test is the slowest and nearly always fails. Calls for different streams may be
      * concurrent.
      */
-    void writeSnapshot(BitSet reachingSlots, byte[] inventory, long[] digests) {
+    void writeSnapshot(BitSet reachingSlots, byte[] inventory, long[] digests, IntToLongFunction hidingKeys) {
+        isStarted = true;
         BitSet isOutdated = new BitSet();
         // A bit set would grow with the value of a slot that this partition does not have.
         IntArrayList unreachingSlots = new IntArrayList();
@@ -68,17 +92,17 @@ final class CandidateStream {
                 unreachingSlots.add(slot);
             }
         });
-        sweepDivisor = isShipped.isEmpty() ? SWEEP_DIVISOR : FIRST_SWEEP_DIVISOR;
-        IntArrayList slots = IntArrayList.toList(reachingSlots.stream().filter(slot -> !isShipped.get(slot)));
+        isFirstSweep = !isShipped.isEmpty();
+        isHideable.or(isShipped);
+        IntArrayList slots = IntArrayList.toList(reachingSlots.stream()
+                .filter(slot -> !isShipped.get(slot) && !tryHide(slot, hidingKeys.applyAsLong(slot))));
         Prefetcher prefetcher = new Prefetcher();
         for (int position = 0; position < slots.size(); position++) {
             trucks.prefetch(prefetcher, slots, position, Candidate.MAX_BYTE_COUNT);
             int slot = slots.getInt(position);
-            if (!hidden.tryHide(slot, readTruck(slot))) {
-                isShipped.set(slot);
-                isOutdated.clear(slot);
-                changes.addCandidate(slot, trucks.copyTruck(slot));
-            }
+            isShipped.set(slot);
+            isOutdated.clear(slot);
+            changes.addCandidate(slot, trucks.copyTruck(slot));
         }
         isOutdated.stream().forEach(changes::addEmpty);
         unreachingSlots.forEach(changes::addEmpty);
@@ -86,76 +110,73 @@ final class CandidateStream {
 
     /** Records that {@code slot} is empty, or that its truck does not reach the zone. */
     void dropSlot(int slot) {
-        if (!hidden.removeSlot(slot)) {
+        if (isShipped.get(slot)) {
             withdrawSlot(slot);
+        } else {
+            hidden.removeSlot(slot);
         }
     }
 
-    /** Brings up to date a truck that reaches the zone. */
-    void updateSlot(int slot, boolean isTruckChanged) {
-        if (isTruckChanged || !isReaching(slot)) {
-            counters.filteredCount += shipOrHide(slot) ? 0 : 1;
-        }
-    }
-
-    /** Brings up to date a changed truck whose reach is the same. */
-    void updateIfReaching(int slot) {
-        if (isReaching(slot)) {
-            updateSlot(slot, true);
-        }
-    }
-
-    /** Returns whether {@code filters} are a new generation. The stream must be up to date with its trucks. */
-    boolean applyFilters(FilterSet filters) {
-        if (filters.getGeneration() == getGeneration()) {
+    /** Tests a truck that reaches the zone against the filters, and returns whether it is shipped. */
+    boolean shipOrHide(int slot, long hidingKey, boolean isTruckChanged) {
+        counters.filterTestCount++;
+        if (tryHide(slot, hidingKey)) {
+            counters.filteredCount += isTruckChanged ? 1 : 0;
+            withdrawSlot(slot);
             return false;
         }
-        IntArrayList exposedSlots = new IntArrayList();
-        boolean isLargeChange = hidden.replaceFilters(filters, exposedSlots);
-        int slotLimit = isShipped.length();
-        int firstSlot = isLargeChange || sweepSlot >= slotLimit ? 0 : sweepSlot;
-        sweepSlot = isLargeChange ? slotLimit : firstSlot + slotLimit / sweepDivisor + 1;
-        sweepDivisor = sweepSlot < slotLimit ? sweepDivisor : SWEEP_DIVISOR;
-        for (int slot = isShipped.nextSetBit(firstSlot);
-                slot >= 0 && slot < sweepSlot;
-                slot = isShipped.nextSetBit(slot + 1)) {
-            if (hidden.tryHide(slot, readTruck(slot))) {
-                withdrawSlot(slot);
-            }
+        if (isTruckChanged || !isShipped.get(slot)) {
+            isShipped.set(slot);
+            sendTruck(slot, trucks.copyTruck(slot));
         }
-        exposedSlots.forEach(slot -> {
-            if (hidden.contains(slot)) {
-                shipOrHide(slot);
-            }
-        });
         return true;
     }
 
-    private boolean isReaching(int slot) {
-        return isShipped.get(slot) || hidden.contains(slot);
-    }
-
-    /** Returns whether the truck was shipped. */
-    private boolean shipOrHide(int slot) {
-        if (hidden.tryHide(slot, readTruck(slot))) {
-            withdrawSlot(slot);
-            return false;
-        }
-        isShipped.set(slot);
-        changes.addCandidate(slot, trucks.copyTruck(slot));
+    /** Sends the new state of a shipped truck. */
+    void sendTruck(int slot, byte[] truck) {
+        changes.addCandidate(slot, truck);
         counters.shippedCount++;
-        return true;
+    }
+
+    /** Changes to the generation {@code filters}, and fills the empty list {@code slots} with the trucks that the caller must pass to {@link #shipOrHide}. */
+    void replaceFilters(FilterSet filters, IntArrayList slots) {
+        double changedShare = hidden.replaceFilters(filters, slots);
+        boolean isLargeChange = changedShare > LARGE_CHANGE_SHARE;
+        if (isLargeChange) {
+            // The scale may be new.
+            isHideable.or(isShipped);
+        }
+        int slotLimit = isHideable.length();
+        int firstSlot = isLargeChange || sweepSlot >= slotLimit ? 0 : sweepSlot;
+        double sweptShare = Math.max(SWEEPS_PER_TURNOVER * changedShare, isFirstSweep ? FIRST_SWEEP_SHARE : 0);
+        sweepSlot = isLargeChange ? slotLimit : firstSlot + (int) (sweptShare * slotLimit) + 1;
+        isFirstSweep &= sweepSlot < slotLimit;
+        for (int slot = isHideable.nextSetBit(firstSlot);
+                slot >= 0 && slot < sweepSlot;
+                slot = isHideable.nextSetBit(slot + 1)) {
+            slots.add(slot);
+        }
+    }
+
+    private boolean tryHide(int slot, long hidingKey) {
+        if (!DistanceScale.isHideable(hidingKey)) {
+            isHideable.clear(slot);
+            if (!isShipped.get(slot)) {
+                hidden.removeSlot(slot);
+            }
+            return false;
+        }
+        boolean isHidden = hidden.tryHide(slot, hidingKey);
+        isHideable.set(slot, !isHidden);
+        return isHidden;
     }
 
     private void withdrawSlot(int slot) {
         if (isShipped.get(slot)) {
             isShipped.clear(slot);
+            isHideable.clear(slot);
             changes.addEmpty(slot);
             counters.shippedCount++;
         }
-    }
-
-    private byte[] readTruck(int slot) {
-        return trucks.readTruck(slot, buffer);
     }
 }

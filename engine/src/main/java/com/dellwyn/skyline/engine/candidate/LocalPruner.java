@@ -1,342 +1,446 @@
 package com.dellwyn.skyline.engine.candidate;
 
-import com.dellwyn.skyline.engine.certificate.Certificate;
-import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
-import com.dellwyn.skyline.engine.certificate.Events;
+import static com.dellwyn.skyline.engine.candidate.TruckStates.CHANGED;
+import static com.dellwyn.skyline.engine.candidate.TruckStates.MINIMAL_WITNESSES;
+import static com.dellwyn.skyline.engine.candidate.TruckStates.NEEDS_SEARCH;
+import static com.dellwyn.skyline.engine.candidate.TruckStates.NEW_BOUNDS;
+import static com.dellwyn.skyline.engine.candidate.TruckStates.PRESENT;
+import static com.dellwyn.skyline.engine.candidate.TruckStates.QUEUED;
+import static com.dellwyn.skyline.engine.candidate.TruckStates.REACHES_OUTER_ZONE;
+import static com.dellwyn.skyline.engine.candidate.TruckStates.WIDE;
+
 import com.dellwyn.skyline.engine.certificate.Parallelism;
-import com.dellwyn.skyline.engine.certificate.Scope;
-import com.dellwyn.skyline.engine.geometry.Area;
+import com.dellwyn.skyline.engine.certificate.PerWorker;
+import com.dellwyn.skyline.engine.feedback.DistanceScale;
+import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.index.RowKind;
+import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.model.TruckSelector;
-import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.storage.TruckStore;
-import it.unimi.dsi.fastutil.floats.FloatArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ships each truck of one selector to the zones for which it has no witness in its own partition. A
- * <em>scattered</em> cloud has none for most zones and is a witness for few, so it stays out of the fleet and reaches all.
+ * Ships each truck of one selector to the zones for which it has no witness in its own partition, unless their filters hide it.
+ *
+ * <p>Invariant between batches: for each pickup of a zone that a truck does not reach, one of its listed witnesses dominates it
+ * wherever both are within their {@link SafeRegions}. A truck that leaves its bounds is <em>reviewed</em>, and so are its dependents.
+ *
+ * <p>A <em>scattered</em> cloud has no witness for most zones and is a witness for few, so it stays out of the index and reaches all.
  * A pruner without certificates, which the {@link PrunerBudget} may require, treats every truck as scattered.
- * Streams and scattered clouds use the slots of the partition. All other slots here are rows of a {@link RowMap}.
+ * Streams use the slots of the partition, and all else here the rows of a {@link RowMap}.
  */
 final class LocalPruner {
-    /** What makes two zones able to share a pruner. */
-    record Key(TruckSelector selector, boolean includesAntipode) {
-        boolean includesTruck(byte[] truck) {
-            return selector.matchesTruck(truck);
-        }
+    /** The index, the state and the witnesses of a truck. SourceMemoryTest compares it with their arrays. */
+    static final long BYTES_PER_TRUCK = 230;
 
-        boolean isSecondary() {
-            return includesAntipode || !selector.selectsAll();
-        }
-    }
-
-    /** The index and the certificate of a truck. SourceMemoryTest compares it with their arrays. */
-    static final long BYTES_PER_TRUCK = 550;
-
-    /** The prefetcher, the logs and the other buffers of a fixed size. */
+    /** The buffers of one finder. */
     private static final int FIXED_BYTES = 16 << 10;
 
     /**
-     * A new witness fires no event, since a loose bound is only wasteful. A sweep tightens the bounds instead, by this
-     * many slots per changed and per inserted truck.
+     * A new witness causes no review, since a large reach is only wasteful. A sweep searches again instead, among this many
+     * rows for each truck with new bounds and for each inserted one.
      */
     private static final double SWEEP_PER_CHANGE = 0.25;
 
     private static final double SWEEP_PER_INSERTION = 4;
 
-    /** A multiple of 64, so that no two tasks write the same word of a bit set. */
-    private static final int SLOTS_PER_TASK = 64 * Long.SIZE;
-
+    private static final int REVIEWS_PER_TASK = 128;
+    private static final int ROWS_PER_SCAN_TASK = 4_096;
+    private static final int RETAINED_ROW_COUNT = 1 << 10;
     private static final float MAX_CLOUD_RADIUS = (float) (50_000 * Direction.METRE);
-    private static final Ball WHOLE_SPHERE = new Ball(1, 0, 0, 4);
 
-    final CertifiedFleet fleet;
     final StreamSet streams;
     final boolean hasCertificates;
-    private final Key key;
+    private final TruckSelector selector;
+    private final TruckStore trucks;
     private final Parallelism parallelism;
-    private final IntArrayList streamIndices = new IntArrayList();
-    private final TruckTable table;
+    private final ShippingCounters counters;
     private final RowMap rows;
-    private final IntArrayList removedRows = new IntArrayList();
-    private final Certificate certificate = new Certificate();
-    private final Prefetcher prefetcher = new Prefetcher();
-    private final List<ReachLog> logs = Stream.generate(ReachLog::new)
-            .limit(CertifiedFleet.MAX_WORKER_COUNT)
-            .toList();
 
-    /** The changed trucks of which the streams have not been told, and those whose ball and criteria are the same. */
-    private final BitSet isUnreported = new BitSet();
+    /** Has each truck's safe region and the worst criteria of its range. */
+    private final TruckIndex index = new TruckIndex();
 
-    private final IntArrayList unmovedSlots = new IntArrayList();
-    private final BitSet reachesSeveralZones = new BitSet();
-    private final BitSet isScattered = new BitSet();
+    private final TruckTable table = index.getTrucks();
+    private final TruckStates states = new TruckStates();
+    private final WitnessTable witnesses = new WitnessTable();
+    private final PerWorker<WitnessFinder> finders;
 
-    /** The changed trucks that are or were scattered. */
-    private final IntOpenHashSet scatteredChanges = new IntOpenHashSet();
+    private final IntArrayList queuedRows = new IntArrayList();
+    private final IntArrayList changedRows = new IntArrayList();
 
-    /** By slot, the radius of a ball around the truck that contains its reach. It spares most reads of certificates. */
-    private float[] reachRadii;
+    /** The trucks that left their safe regions or the index, and those whose worst criteria may be worse than before. */
+    private final IntArrayList movedRows = new IntArrayList();
 
-    private int sweepSlot;
+    private final IntArrayList weakenedRows = new IntArrayList();
+    private final IntArrayList slotBuffer = new IntArrayList();
+    private int truckCount;
+    private int sweepRow;
     private double sweepCredit;
 
-    LocalPruner(Key key, TruckStore trucks, Parallelism parallelism, boolean hasCertificates) {
-        this(key, trucks, parallelism, hasCertificates, new StreamSet());
-    }
-
-    private LocalPruner(
-            Key key, TruckStore trucks, Parallelism parallelism, boolean hasCertificates, StreamSet streams) {
-        this.hasCertificates = hasCertificates;
-        this.key = key;
+    /** Each started stream of {@code streams} must be up to date with {@code trucks}. */
+    LocalPruner(
+            TruckSelector selector,
+            TruckStore trucks,
+            StreamSet streams,
+            Parallelism parallelism,
+            ShippingCounters counters,
+            boolean hasCertificates) {
+        this.selector = selector;
+        this.trucks = trucks;
         this.streams = streams;
-        rows = new RowMap(!key.selector().selectsAll());
         this.parallelism = parallelism;
-        fleet = new CertifiedFleet(new Scope.Everywhere(key.includesAntipode()), parallelism);
-        table = fleet.getTrucks();
+        this.counters = counters;
+        this.hasCertificates = hasCertificates;
+        rows = new RowMap(!selector.selectsAll());
+        finders = new PerWorker<>(_ -> new WitnessFinder(index, states, witnesses, streams));
+        states.reserveRows(0, streams.getWordCount());
         byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
         for (int slot = 0; slot < trucks.getSlotLimit(); slot++) {
             putTruck(slot, trucks.contains(slot) ? trucks.readTruck(slot, buffer) : null);
         }
         sweepCredit = 0;
-        reachRadii = new float[table.getSlotLimit()];
-        fleet.recertify(Collections.nCopies(CertifiedFleet.MAX_WORKER_COUNT, new FirstBuildListener()), false);
-        isUnreported.clear();
-        scatteredChanges.clear();
-        scatteredChanges.trim(Prefetcher.GROUP_SIZE);
-        for (int slot = table.findNextSlot(0); slot >= 0; slot = table.findNextSlot(slot + 1)) {
-            reachesSeveralZones.set(slot, reachRadii[slot] >= 1);
+        for (int position = 0; position < changedRows.size(); position++) {
+            int row = changedRows.getInt(position);
+            states.setFlags(row, CHANGED, false);
+            // So each stream is told whether the truck reaches it.
+            for (int word = 0; word < streams.getWordCount(); word++) {
+                states.setReachedWord(row, word, -1);
+            }
         }
+        changedRows.clear();
+        reviewQueuedRows(true);
     }
 
+    /** Sets the truck in {@code slot}, which the store already has, or removes it if {@code truck} is null. */
     void putTruck(int slot, byte @Nullable [] truck) {
-        int row = rows.findRow(slot);
-        boolean wasPresent = row != RowMap.NONE && table.contains(row);
-        boolean isIncluded = truck != null && key.includesTruck(truck);
-        boolean isNowScattered = truck != null
-                && isIncluded
-                && (!hasCertificates || Candidate.getBall(truck).radius() > MAX_CLOUD_RADIUS);
-        if (isNowScattered || isScattered.get(slot)) {
-            isScattered.set(slot, isNowScattered);
-            scatteredChanges.add(slot);
-        }
-        if (truck != null && isIncluded && !isNowScattered) {
-            long criteria = TruckRecord.getCriteria(truck);
-            Ball cloud = Candidate.getBall(truck);
-            row = rows.obtainRow(slot);
-            if (!wasPresent || !cloud.equals(table.getBall(row))) {
-                fleet.put(row, criteria, cloud, RowKind.TRUCK);
-            } else if (criteria != table.getCriteria(row)) {
-                fleet.setCriteria(row, criteria);
-            } else {
-                unmovedSlots.add(row);
+        if (truck == null || !selector.matchesTruck(truck)) {
+            int row = rows.findRow(slot);
+            if (row != RowMap.NONE && row < states.getRowLimit() && states.hasFlag(row, PRESENT)) {
+                states.setFlags(row, PRESENT, false);
+                truckCount--;
+                removeFromIndex(row);
             }
-            isUnreported.set(row);
-            sweepCredit += wasPresent ? SWEEP_PER_CHANGE : SWEEP_PER_INSERTION;
-        } else if (wasPresent) {
-            fleet.remove(row);
-            isUnreported.clear(row);
-            removedRows.add(row);
+            return;
+        }
+        int row = rows.obtainRow(slot);
+        states.reserveRows(row + 1, streams.getWordCount());
+        if (!states.hasFlag(row, CHANGED)) {
+            changedRows.add(row);
+        }
+        truckCount += states.hasFlag(row, PRESENT) ? 0 : 1;
+        states.setFlags(row, PRESENT | CHANGED, true);
+        Ball cloud = Candidate.getBall(truck);
+        if (!hasCertificates || cloud.radius() > MAX_CLOUD_RADIUS) {
+            states.setFlags(row, WIDE, true);
+            removeFromIndex(row);
+        } else {
+            updateBounds(row, TruckRecord.getCriteria(truck), cloud);
         }
     }
 
     /** Brings the streams up to date with the trucks. */
-    void recertify() {
-        fleet.recertify(logs, false);
-        reportLogs();
-        for (int position = 0; position < unmovedSlots.size(); position++) {
-            fleet.getCertificates().prefetch(prefetcher, unmovedSlots, position);
-            reportUnmovedChange(unmovedSlots.getInt(position));
-        }
-        unmovedSlots.clear();
-        scatteredChanges.forEach(this::reportScatteredChange);
-        scatteredChanges.clear();
-        scatteredChanges.trim(Prefetcher.GROUP_SIZE);
-        for (sweepCredit = Math.min(sweepCredit, table.getSlotLimit()); sweepCredit >= 1; sweepCredit--) {
-            sweepSlot = (sweepSlot + 1) % table.getSlotLimit();
-            if (reachesSeveralZones.get(sweepSlot)) {
-                fleet.tightenCertificate(sweepSlot, logs.getFirst());
+    void updateStreams() {
+        queueDependents();
+        for (sweepCredit = Math.min(sweepCredit, states.getRowLimit()); sweepCredit >= 1; sweepCredit--) {
+            sweepRow = (sweepRow + 1) % states.getRowLimit();
+            if (states.hasFlag(sweepRow, REACHES_OUTER_ZONE)) {
+                queueRow(sweepRow, NEEDS_SEARCH);
             }
         }
-        reportLogs();
-        removedRows.forEach(this::releaseIfAbsent);
-        removedRows.clear();
-        removedRows.trim(Prefetcher.GROUP_SIZE);
+        for (int position = 0; position < changedRows.size(); position++) {
+            int row = changedRows.getInt(position);
+            if (!states.hasFlag(row, QUEUED)) {
+                forwardChange(row);
+            }
+        }
+        clearList(changedRows);
+        reviewQueuedRows(false);
+    }
+
+    /** Returns whether {@code filters} are a new generation for a started {@code stream}. Call it between batches. */
+    boolean applyFilters(CandidateStream stream, FilterSet filters) {
+        if (filters.getGeneration() == stream.getGeneration()) {
+            return false;
+        }
+        stream.replaceFilters(filters, slotBuffer);
+        for (int position = 0; position < slotBuffer.size(); position++) {
+            testFilters(rows.findRow(slotBuffer.getInt(position)), stream, false);
+        }
+        clearList(slotBuffer);
+        return true;
     }
 
     /** Returns this pruner or, once most of its trucks have left, a smaller one with its streams. Call it between batches. */
-    LocalPruner rebuildIfSparse(TruckStore trucks) {
-        return rows.isSparse() ? rebuildPruner(trucks, hasCertificates) : this;
+    LocalPruner rebuildIfSparse() {
+        return rows.isSparse() ? rebuildPruner(hasCertificates) : this;
     }
 
     /** Returns a new pruner with the streams of this one. Call it between batches. */
-    LocalPruner rebuildPruner(TruckStore trucks, boolean buildsCertificates) {
-        LocalPruner rebuilt = new LocalPruner(key, trucks, parallelism, buildsCertificates, streams);
-        for (int row = rebuilt.table.findNextSlot(0); row >= 0; row = rebuilt.table.findNextSlot(row + 1)) {
-            rebuilt.reportReach(row, WHOLE_SPHERE);
-        }
-        rebuilt.isScattered.stream().filter(slot -> !isScattered.get(slot)).forEach(rebuilt::reportScatteredChange);
-        return rebuilt;
+    LocalPruner rebuildPruner(boolean buildsCertificates) {
+        return new LocalPruner(selector, trucks, streams, parallelism, counters, buildsCertificates);
     }
 
-    int countScatteredTrucks() {
-        return isScattered.cardinality();
+    int getTruckCount() {
+        return truckCount;
     }
 
     /** Returns the heap usage between batches, without that of the streams. */
     long countBytes() {
-        return FIXED_BYTES
-                + fleet.countBytes()
-                + fleet.countWorkerBytes()
-                + rows.countBytes()
-                + (long) Float.BYTES * reachRadii.length
-                + (isScattered.size() + isUnreported.size()) / Byte.SIZE;
+        return FIXED_BYTES + index.countBytes() + states.countBytes() + witnesses.countBytes() + rows.countBytes();
     }
 
-    /** Adds streams, and writes the snapshot of each for its inventory. The fleet must be between batches. */
-    void addStreams(List<CandidateStream> newStreams, List<byte[]> inventories, long[] digests) {
-        StreamSet newSet = new StreamSet();
-        newStreams.forEach(newSet::addStream);
+    /** Adds streams that have not started, and finds the trucks that reach their zones. Call it between batches. */
+    void addStreams(List<CandidateStream> newStreams) {
         newStreams.forEach(streams::addStream);
-        long[][] reachingSlots = new long[newStreams.size()][Math.ceilDiv(table.getSlotLimit(), Long.SIZE)];
-        parallelism.runAll(
-                Math.ceilDiv(table.getSlotLimit(), SLOTS_PER_TASK),
-                task -> markReachingSlots(task * SLOTS_PER_TASK, newSet, reachingSlots));
-        parallelism.runAll(newStreams.size(), index -> {
-            BitSet slots = rows.mapToSlots(BitSet.valueOf(reachingSlots[index]));
-            slots.or(isScattered);
-            newStreams.get(index).writeSnapshot(slots, inventories.get(index), digests);
-        });
-    }
-
-    private void reportLogs() {
-        for (ReachLog log : logs) {
-            for (int position = 0; position < log.slots.size(); position++) {
-                fleet.getCertificates().prefetch(prefetcher, log.slots, position);
-                if (!scatteredChanges.contains(rows.getSlot(log.slots.getInt(position)))) {
-                    reportReach(log.slots.getInt(position), log.extents.get(position));
+        long[] newMask = new long[streams.getWordCount()];
+        newStreams.forEach(stream -> newMask[stream.index / Long.SIZE] |= 1L << stream.index);
+        states.reserveRows(0, newMask.length);
+        PerWorker<IntArrayList> looseRows = new PerWorker<>(_ -> new IntArrayList());
+        parallelism.runRanges(states.getRowLimit(), ROWS_PER_SCAN_TASK, (worker, first, end) -> {
+            for (int row = first; row < end; row++) {
+                if (markNewZones(row, newMask, finders.get(worker))) {
+                    looseRows.get(worker).add(row);
                 }
             }
-            log.clear();
+        });
+        looseRows.stream().flatMapToInt(IntArrayList::intStream).sorted().forEach(this::tightenReach);
+        updateStreams();
+    }
+
+    /** Starts added streams: writes the snapshot of each for its inventory. Call it between batches. */
+    void startStreams(List<CandidateStream> newStreams, List<byte[]> inventories, long[] digests) {
+        parallelism.runAll(newStreams.size(), position -> {
+            CandidateStream stream = newStreams.get(position);
+            BitSet reachingSlots = new BitSet();
+            for (int row = 0; row < states.getRowLimit(); row++) {
+                if ((states.getReachedWord(row, stream.index / Long.SIZE) >>> stream.index & 1) != 0) {
+                    reachingSlots.set(rows.getSlot(row));
+                }
+            }
+            stream.writeSnapshot(
+                    reachingSlots,
+                    inventories.get(position),
+                    digests,
+                    slot -> computeHidingKey(rows.findRow(slot), stream));
+        });
+        for (CandidateStream stream : newStreams) {
+            stream.streamShippedSlots().forEach(slot -> states.setShipped(rows.findRow(slot), stream.index, true));
         }
     }
 
-    private void reportScatteredChange(int slot) {
-        // A scattered cloud has a row only during its report.
-        int row = rows.obtainRow(slot);
-        isUnreported.set(row);
-        reportReach(row, WHOLE_SPHERE);
-        releaseIfAbsent(row);
+    private void updateBounds(int row, long criteria, Ball cloud) {
+        boolean isIndexed = table.contains(row);
+        boolean isWide = cloud.radius() > DistanceScale.MAX_BALL_RADIUS;
+        boolean isInRegion = isIndexed && !isWide && SafeRegions.containsCloud(table.getBall(row), cloud);
+        long bestCriteria = states.getBestCriteria(row);
+        if (isIndexed && Criteria.isNoWorse(bestCriteria, criteria)) {
+            long worstCriteria = table.getCriteria(row);
+            if (SafeRegions.isDrift(worstCriteria, criteria)) {
+                index.setCriteria(row, SafeRegions.addDriftSlack(criteria));
+                weakenedRows.add(row);
+            }
+        }
+        boolean isInRange = isIndexed
+                && Criteria.isNoWorse(bestCriteria, criteria)
+                && Criteria.isNoWorse(criteria, table.getCriteria(row));
+        if (isInRegion && isInRange) {
+            return;
+        }
+        if (!isInRange) {
+            witnesses.reserveRows(row + 1);
+            if (isIndexed) {
+                if (!Criteria.isNoWorse(criteria, table.getCriteria(row))) {
+                    weakenedRows.add(row);
+                }
+                index.setCriteria(row, criteria);
+            }
+            // Worse criteria may give the truck new witnesses.
+            queueRow(row, isIndexed && Criteria.isNoWorse(criteria, bestCriteria) ? 0 : NEEDS_SEARCH);
+        }
+        states.setBestCriteria(row, criteria);
+        if (!isInRegion) {
+            replaceRegion(row, isInRange ? table.getCriteria(row) : criteria, cloud, isIndexed);
+        }
+        queueRow(row, NEW_BOUNDS);
+        sweepCredit += isIndexed ? SWEEP_PER_CHANGE : SWEEP_PER_INSERTION;
     }
 
-    private void releaseIfAbsent(int row) {
-        if (!table.contains(row)) {
+    private void replaceRegion(int row, long worstCriteria, Ball cloud, boolean hasMoved) {
+        boolean isWide = cloud.radius() > DistanceScale.MAX_BALL_RADIUS;
+        Ball region = isWide
+                ? cloud
+                : SafeRegions.createRegion(
+                        cloud, finders.getFirst().measureBorderDistance(cloud), hasMoved ? table.getBall(row) : null);
+        if (table.contains(row)) {
+            movedRows.add(row);
+        }
+        index.put(row, worstCriteria, region, RowKind.TRUCK);
+        states.setFlags(row, WIDE, isWide);
+    }
+
+    private void removeFromIndex(int row) {
+        if (table.contains(row)) {
+            index.remove(row);
+            movedRows.add(row);
+        }
+        queueRow(row, NEW_BOUNDS);
+    }
+
+    private void queueRow(int row, int flags) {
+        if (!states.hasFlag(row, QUEUED)) {
+            queuedRows.add(row);
+        }
+        states.setFlags(row, QUEUED | flags, true);
+    }
+
+    private void queueDependents() {
+        for (int position = 0; position < movedRows.size(); position++) {
+            IntArrayList dependents = witnesses.purgeDependents(movedRows.getInt(position));
+            for (int rank = 0; rank < dependents.size(); rank++) {
+                queueRow(dependents.getInt(rank), 0);
+            }
+        }
+        for (int position = 0; position < weakenedRows.size(); position++) {
+            long criteria = table.getCriteria(weakenedRows.getInt(position));
+            IntArrayList dependents = witnesses.purgeDependents(weakenedRows.getInt(position));
+            for (int rank = 0; rank < dependents.size(); rank++) {
+                if (!Criteria.isNoWorse(criteria, states.getBestCriteria(dependents.getInt(rank)))) {
+                    queueRow(dependents.getInt(rank), 0);
+                }
+            }
+        }
+        clearList(movedRows);
+        clearList(weakenedRows);
+    }
+
+    private void reviewQueuedRows(boolean expectsMoreZones) {
+        if (!queuedRows.isEmpty()) {
+            index.refresh();
+            index.sortByLocality(queuedRows);
+            var results = new WitnessFinder.Results(queuedRows.size(), streams.getWordCount());
+            parallelism.runRanges(
+                    queuedRows.size(),
+                    REVIEWS_PER_TASK,
+                    (worker, first, end) ->
+                            finders.get(worker).reviewRows(queuedRows, first, end, expectsMoreZones, results));
+            for (int position = 0; position < queuedRows.size(); position++) {
+                applyReview(queuedRows.getInt(position), results, position);
+            }
+            clearList(queuedRows);
+            witnesses.compactIfSparse();
+        }
+        finders.forEach(finder -> finder.drainCounts(counters));
+        finders.retainFirst();
+    }
+
+    private void applyReview(int row, WitnessFinder.Results results, int position) {
+        if (hasCertificates) {
+            witnesses.reserveRows(row + 1);
+            witnesses.setWitnesses(row, results.witnesses, position * WitnessTable.MAX_WITNESS_COUNT);
+        }
+        boolean hasNewBounds = states.hasFlag(row, NEW_BOUNDS);
+        if (!hasNewBounds && states.hasFlag(row, CHANGED)) {
+            forwardChange(row);
+        }
+        boolean isChanged = states.hasFlag(row, CHANGED);
+        long[] allStreams = streams.getMask();
+        for (int word = 0; word < allStreams.length; word++) {
+            long before = states.getReachedWord(row, word) & allStreams[word];
+            long after = results.reachedMasks[position * allStreams.length + word];
+            states.setReachedWord(row, word, after);
+            states.setShippedWord(row, word, states.getShippedWord(row, word) & after);
+            for (long bits = before & ~after; bits != 0; bits &= bits - 1) {
+                getLowestStream(word, bits).dropSlot(rows.getSlot(row));
+            }
+            for (long bits = hasNewBounds ? after : after & ~before; bits != 0; bits &= bits - 1) {
+                testFilters(row, getLowestStream(word, bits), isChanged);
+            }
+        }
+        states.setFlags(row, QUEUED | CHANGED | NEW_BOUNDS | NEEDS_SEARCH, false);
+        if (!states.hasFlag(row, PRESENT)) {
             rows.releaseRow(row);
         }
     }
 
-    /** Tells the streams near {@code extent} whether the truck reaches their zones. */
-    private void reportReach(int slot, Ball extent) {
-        boolean isPresent = table.contains(slot);
-        if (isPresent) {
-            fleet.getCertificates().load(slot, certificate);
-            reachRadii = FloatArrays.grow(reachRadii, slot + 1);
-            reachRadii[slot] = measureReachRadius(slot, certificate);
-        }
-        streams.selectStreams(extent, streamIndices);
-        int partitionSlot = rows.getSlot(slot);
-        int zoneCount = 0;
-        for (int position = 0; position < streamIndices.size(); position++) {
-            CandidateStream stream = streams.getStream(streamIndices.getInt(position));
-            if (isPresent ? mayReach(certificate, table.getBall(slot), stream.area) : isScattered.get(partitionSlot)) {
-                stream.updateSlot(partitionSlot, isUnreported.get(slot));
-                zoneCount++;
-            } else {
-                stream.dropSlot(partitionSlot);
-            }
-        }
-        isUnreported.clear(slot);
-        reachesSeveralZones.set(slot, isPresent && (zoneCount > 1 || certificate.getReach() >= 1));
-    }
-
-    /** Reads each certificate once for all streams, because it is rarely in the cache. */
-    private void markReachingSlots(int firstSlot, StreamSet newStreams, long[][] reachingSlots) {
-        Certificate loaded = new Certificate();
-        Prefetcher taskPrefetcher = new Prefetcher();
-        IntArrayList indices = new IntArrayList();
-        IntArrayList slots = new IntArrayList();
-        for (int slot = table.findNextSlot(firstSlot);
-                slot >= 0 && slot < firstSlot + SLOTS_PER_TASK;
-                slot = table.findNextSlot(slot + 1)) {
-            assert isReachRadiusCurrent(slot, loaded) : "the reach radius of slot " + slot + " is too small";
-            newStreams.selectStreams(table.getBall(slot).withRadius(reachRadii[slot]), indices);
-            if (!indices.isEmpty()) {
-                slots.add(slot);
-            }
-        }
-        for (int position = 0; position < slots.size(); position++) {
-            fleet.getCertificates().prefetch(taskPrefetcher, slots, position);
-            int slot = slots.getInt(position);
-            fleet.getCertificates().load(slot, loaded);
-            Ball ball = table.getBall(slot);
-            newStreams.selectStreams(ReachLog.encloseReaches(null, loaded), indices);
-            for (int rank = 0; rank < indices.size(); rank++) {
-                if (mayReach(loaded, ball, newStreams.getStream(indices.getInt(rank)).area)) {
-                    reachingSlots[indices.getInt(rank)][slot / Long.SIZE] |= 1L << slot;
-                }
+    /** Sends a truck that is within its bounds to the streams that ship it. The others cost nothing. */
+    private void forwardChange(int row) {
+        states.setFlags(row, CHANGED, false);
+        int slot = rows.getSlot(row);
+        long[] allStreams = streams.getMask();
+        byte[] truck = null;
+        for (int word = 0; word < allStreams.length; word++) {
+            long shipped = states.getShippedWord(row, word) & allStreams[word];
+            counters.filteredCount += Long.bitCount(states.getReachedWord(row, word) & allStreams[word] & ~shipped);
+            for (long bits = shipped; bits != 0; bits &= bits - 1) {
+                truck = truck == null ? trucks.copyTruck(slot) : truck;
+                getLowestStream(word, bits).sendTruck(slot, truck);
             }
         }
     }
 
-    private float measureReachRadius(int slot, Certificate current) {
-        Ball reach = ReachLog.encloseReaches(null, current);
-        return reach.radius() + reach.computeChord(table.getBall(slot));
-    }
-
-    private boolean isReachRadiusCurrent(int slot, Certificate scratch) {
-        fleet.getCertificates().load(slot, scratch);
-        return reachRadii[slot] >= measureReachRadius(slot, scratch);
-    }
-
-    private void reportUnmovedChange(int slot) {
-        if (isUnreported.get(slot) && !scatteredChanges.contains(rows.getSlot(slot))) {
-            isUnreported.clear(slot);
-            fleet.getCertificates().load(slot, certificate);
-            streams.selectStreams(ReachLog.encloseReaches(null, certificate), streamIndices);
-            for (int position = 0; position < streamIndices.size(); position++) {
-                streams.getStream(streamIndices.getInt(position)).updateIfReaching(rows.getSlot(slot));
-            }
+    private void testFilters(int row, CandidateStream stream, boolean isChanged) {
+        if (stream.isStarted()) {
+            states.setShipped(
+                    row, stream.index, stream.shipOrHide(rows.getSlot(row), computeHidingKey(row, stream), isChanged));
         }
     }
 
-    private boolean mayReach(Certificate certificate, Ball ball, Area area) {
-        return (!key.includesAntipode() && area.isNearAntipode(ball)) || certificate.mayReach(area);
+    private long computeHidingKey(int row, CandidateStream stream) {
+        return states.hasFlag(row, WIDE)
+                ? stream.getScale().computeHidingKey(trucks.copyTruck(rows.getSlot(row)))
+                : stream.getScale().computeHidingKey(states.getBestCriteria(row), table.getBall(row));
     }
 
-    /** Workers share it, because each writes only the slots of its own trucks. */
-    private final class FirstBuildListener implements CertifiedFleet.Listener {
-        @Override
-        public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
-            if (after != null) {
-                reachRadii[slot] = measureReachRadius(slot, after);
-            }
+    /** Sets the bits of {@code newMask} for one row. Returns whether a search or a smaller region might clear some. */
+    private boolean markNewZones(int row, long[] newMask, WitnessFinder finder) {
+        boolean isIndexed = table.contains(row);
+        ZoneReach reach = isIndexed && finder.isNearZone(row, newMask) ? finder.testWitnesses(row, newMask) : null;
+        boolean isScattered = !isIndexed && states.hasFlag(row, PRESENT);
+        for (int word = 0; word < newMask.length; word++) {
+            long bits = reach != null ? reach.getReachedMask()[word] : isScattered ? newMask[word] : 0;
+            states.setReachedWord(row, word, (states.getReachedWord(row, word) & ~newMask[word]) | bits);
+            states.setShippedWord(row, word, states.getShippedWord(row, word) & ~newMask[word]);
         }
+        if (reach == null || !reach.reachesOuterZone()) {
+            return false;
+        }
+        states.setFlags(row, REACHES_OUTER_ZONE, true);
+        return states.hasFlag(row, MINIMAL_WITNESSES) || hasExcessivePadding(row, reach.getOuterGap());
+    }
 
-        @Override
-        public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events) {
-            onReplaced(slot, before, after);
+    private boolean hasExcessivePadding(int row, float borderDistance) {
+        float radius = table.getBall(row).radius();
+        return SafeRegions.isPaddingExcessive(radius, borderDistance)
+                && SafeRegions.isPaddingExcessive(radius - readCloud(row).radius(), borderDistance);
+    }
+
+    private void tightenReach(int row) {
+        boolean isShrunk = hasExcessivePadding(row, finders.getFirst().measureBorderDistance(table.getBall(row)));
+        if (isShrunk) {
+            replaceRegion(row, table.getCriteria(row), readCloud(row), false);
         }
+        queueRow(row, NEEDS_SEARCH | (isShrunk ? NEW_BOUNDS : 0));
+    }
+
+    private Ball readCloud(int row) {
+        return Candidate.getBall(trucks.copyTruck(rows.getSlot(row)));
+    }
+
+    private CandidateStream getLowestStream(int word, long bits) {
+        return streams.getStream(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
+    }
+
+    private static void clearList(IntArrayList list) {
+        list.clear();
+        list.trim(RETAINED_ROW_COUNT);
     }
 }

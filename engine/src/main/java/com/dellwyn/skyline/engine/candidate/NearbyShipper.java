@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.candidate;
 
+import com.dellwyn.skyline.engine.feedback.DistanceScale;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.NearbyTrucks;
 import com.dellwyn.skyline.engine.storage.TruckStore;
@@ -26,7 +27,7 @@ final class NearbyShipper {
                 nearbySlots.set(slot);
             }
         }
-        stream.writeSnapshot(nearbySlots, inventory, digests);
+        stream.writeSnapshot(nearbySlots, inventory, digests, _ -> DistanceScale.UNHIDEABLE_KEY);
         streams.add(stream);
     }
 
@@ -46,7 +47,7 @@ final class NearbyShipper {
             byte[] truck = trucks.contains(slot) ? trucks.readTruck(slot, buffer) : null;
             for (CandidateStream stream : streams) {
                 if (truck != null && NearbyTrucks.mayBeNear(truck, stream.area)) {
-                    stream.updateSlot(slot, true);
+                    stream.shipOrHide(slot, DistanceScale.UNHIDEABLE_KEY, true);
                 } else {
                     stream.dropSlot(slot);
                 }

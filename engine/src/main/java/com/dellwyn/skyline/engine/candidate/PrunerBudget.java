@@ -2,7 +2,7 @@ package com.dellwyn.skyline.engine.candidate;
 
 /**
  * Decides which pruners of a {@link CandidateSource} have certificates. One without them ships every truck that no filter
- * hides, so answers stay exact. A <em>secondary</em> pruner is one for a selector or for the antipodal face.
+ * hides, so answers stay exact. A <em>secondary</em> pruner is one for a selector.
  */
 public interface PrunerBudget {
     PrunerBudget UNLIMITED = new PrunerBudget() {

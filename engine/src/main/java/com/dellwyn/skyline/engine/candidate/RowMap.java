@@ -2,7 +2,6 @@ package com.dellwyn.skyline.engine.candidate;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
 
 /**
  * Maps the slots of a partition to the <em>rows</em> under which a pruner keeps its trucks. With compact rows, a pruner's memory
@@ -33,13 +32,6 @@ final class RowMap {
 
     int getSlot(int row) {
         return isCompact ? slotsByRow.getInt(row) : row;
-    }
-
-    /** The result may be {@code selectedRows} itself. */
-    BitSet mapToSlots(BitSet selectedRows) {
-        return isCompact
-                ? selectedRows.stream().map(this::getSlot).collect(BitSet::new, BitSet::set, BitSet::or)
-                : selectedRows;
     }
 
     int obtainRow(int slot) {

@@ -16,8 +16,11 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
  * form a convex area. Any reference is correct, and one among the zone's trucks hides the most.
  */
 public final class DistanceScale {
+    /** A hiding key that no filter covers. */
+    public static final long UNHIDEABLE_KEY = 0;
+
     /** The ball of a wider cloud would understate the distance of its nearest fix too much. */
-    private static final float MAX_BALL_RADIUS = (float) (5_000 * Direction.METRE);
+    public static final float MAX_BALL_RADIUS = (float) (5_000 * Direction.METRE);
 
     /** Levels follow the square root of the excess, which is in [-2, 2]: a step is 34 m at an excess of 100 km. */
     private static final double LEVELS_PER_ROOT = Keys.MAX_LEVEL / 3.0;
@@ -51,15 +54,28 @@ public final class DistanceScale {
     /** Returns the weakest filter that hides the candidate {@code truck}. */
     public long computeHidingKey(byte[] truck) {
         Ball ball = Candidate.getBall(truck);
+        if (ball.radius() <= MAX_BALL_RADIUS) {
+            return computeHidingKey(TruckRecord.getCriteria(truck), ball);
+        }
         double excess = Double.MAX_VALUE;
         for (int corner = 0; corner < Area.CORNER_COUNT; corner++) {
-            excess = Math.min(
-                    excess,
-                    ball.radius() <= MAX_BALL_RADIUS
-                            ? measureExcess(corner, ball) - ball.radius()
-                            : measureLowestExcess(corner, truck));
+            excess = Math.min(excess, measureLowestExcess(corner, truck));
         }
         return Keys.pack(TruckRecord.getCriteria(truck), convertToLevel(excess));
+    }
+
+    /** Returns the weakest filter that hides every truck within {@code ball} that is no better than {@code criteria}. */
+    public long computeHidingKey(long criteria, Ball ball) {
+        double excess = Double.MAX_VALUE;
+        for (int corner = 0; corner < Area.CORNER_COUNT; corner++) {
+            excess = Math.min(excess, measureExcess(corner, ball));
+        }
+        return Keys.pack(criteria, convertToLevel(excess - ball.radius()));
+    }
+
+    /** Returns whether a filter can ever cover {@code hidingKey}. None covers a truck that is nearer than the reference to a corner. */
+    public static boolean isHideable(long hidingKey) {
+        return Keys.getLevel(hidingKey) > Keys.MAX_LEVEL / 2;
     }
 
     private double measureExcess(int corner, Ball ball) {

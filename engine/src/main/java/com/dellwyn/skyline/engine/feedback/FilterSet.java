@@ -22,9 +22,13 @@ public final class FilterSet {
     private static final int HEADER_BYTES = 2 * Long.BYTES + 1 + Character.BYTES + 3 * Double.BYTES;
     private static final int CELL_BYTES = Character.BYTES + Long.BYTES;
 
-    /** How the cells differ from those of an earlier generation: how many changed, and a bit for each that got weaker. */
+    /** How the cells differ from those of an earlier generation: how many changed, and those that got weaker as a list and as bits. */
     @SuppressWarnings("ArrayRecordComponent") // Changes are never compared or modified.
-    record Changes(long baseGeneration, int cellCount, long[] isRetracted) {}
+    record Changes(long baseGeneration, int cellCount, int[] retractedCells, long[] retractedBits) {
+        boolean isRetracted(char cell) {
+            return (retractedBits[cell / Long.SIZE] >>> cell & 1) != 0;
+        }
+    }
 
     final FilterCells cells;
 
@@ -61,13 +65,15 @@ public final class FilterSet {
         if (changes == null || changes.baseGeneration() != base.generation) {
             IntArrayList changedCells = new IntArrayList();
             cells.visitDifferences(base.cells, changedCells::add);
-            long[] isRetracted = new long[cells.getCellCount() / Long.SIZE];
-            changedCells.forEach(cell -> {
-                if (!Keys.covers(cells.getKey(cell), base.cells.getKey(cell))) {
-                    isRetracted[cell / Long.SIZE] |= 1L << cell;
-                }
-            });
-            changes = new Changes(base.generation, changedCells.size(), isRetracted);
+            int[] retractedCells = changedCells
+                    .intStream()
+                    .filter(cell -> !Keys.covers(cells.getKey(cell), base.cells.getKey(cell)))
+                    .toArray();
+            long[] retractedBits = new long[cells.getCellCount() / Long.SIZE];
+            for (int cell : retractedCells) {
+                retractedBits[cell / Long.SIZE] |= 1L << cell;
+            }
+            changes = new Changes(base.generation, changedCells.size(), retractedCells, retractedBits);
             lastChanges = changes;
         }
         return changes;

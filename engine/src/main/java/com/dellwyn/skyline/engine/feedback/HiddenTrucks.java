@@ -1,27 +1,29 @@
 package com.dellwyn.skyline.engine.feedback;
 
 import com.dellwyn.skyline.engine.geometry.Area;
-import it.unimi.dsi.fastutil.chars.CharArrays;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** The trucks that a partition hides from one zone, each with the cells of the filters that cover it. */
 public final class HiddenTrucks {
-    /** A generation that changes more than one cell in this many is worth testing against all shipped trucks. */
-    private static final int LARGE_CHANGE_DIVISOR = 8;
+    /** For each truck, its share of {@code cellsBySlot} at the mean load factor. */
+    private static final int BYTES_PER_SLOT = 24;
 
-    /** For each element of the capacity of {@code slots}, with its share of {@code indicesBySlot}. */
-    private static final int BYTES_PER_SLOT = 18;
+    /** The value of {@code cellsBySlot} for a truck that is not hidden. */
+    private static final long NO_CELLS = -1;
 
     private final Area area;
-    private final BitSet isHidden = new BitSet();
-    private final Int2IntOpenHashMap indicesBySlot = new Int2IntOpenHashMap();
-    private final IntArrayList slots = new IntArrayList();
-    private final char[] foundCells = new char[FilterSet.MAX_DEPTH];
 
-    /** By index in {@code slots}, as many cells as the depth of the filters. */
-    private char[] coveringCells = {};
+    /** As many cells as the depth of the filters, from the lowest 16 bits up. */
+    private final Int2LongOpenHashMap cellsBySlot = new Int2LongOpenHashMap(0);
+
+    private final CellIndex index = new CellIndex();
+    private final char[] cells = new char[FilterSet.MAX_DEPTH];
+
+    /** Whether {@code index} lacks some pairs, so that the next generation must build it again. */
+    private boolean isIndexOutdated;
 
     private FilterSet filters = FilterSet.EMPTY;
     private DistanceScale scale;
@@ -29,92 +31,117 @@ public final class HiddenTrucks {
     public HiddenTrucks(Area area) {
         this.area = area;
         scale = new DistanceScale(area, filters.getReference());
+        cellsBySlot.defaultReturnValue(NO_CELLS);
     }
 
     public long getGeneration() {
         return filters.getGeneration();
     }
 
-    /** Returns the heap usage, without the filters, which the partitions of a node share. */
-    public long countBytes() {
-        return isHidden.size() / Byte.SIZE
-                + (long) BYTES_PER_SLOT * slots.elements().length
-                + (long) Character.BYTES * coveringCells.length;
+    /** Returns the scale of the current generation. */
+    public DistanceScale getScale() {
+        return scale;
     }
 
-    public boolean contains(int slot) {
-        return isHidden.get(slot);
+    /** Returns the heap usage, without the filters, which the partitions of a node share. */
+    public long countBytes() {
+        return (long) BYTES_PER_SLOT * cellsBySlot.size() + index.countBytes();
     }
 
     /**
-     * Changes to the generation {@code next}, and adds to {@code exposedSlots} the hidden trucks that the caller must
-     * then pass to {@link #tryHide}. Returns whether so much changed that many other trucks may be covered now.
+     * Changes to the generation {@code next}, and fills the empty list {@code exposedSlots} with the hidden trucks that the caller must
+     * then pass to {@link #tryHide}. Returns the share of the cells that changed.
      */
-    public boolean replaceFilters(FilterSet next, IntArrayList exposedSlots) {
+    public double replaceFilters(FilterSet next, IntArrayList exposedSlots) {
         FilterSet previous = filters;
         filters = next;
-        int depth = next.getDepth();
-        if (depth != previous.getDepth()
+        if (next.getDepth() != previous.getDepth()
                 || next.cells.getChunkCount() != previous.cells.getChunkCount()
                 || !next.getReference().equals(previous.getReference())) {
             scale = new DistanceScale(area, next.getReference());
-            // Cell 0 stands in for each filter, and tryHide takes no cell twice.
-            coveringCells = new char[slots.size() * depth];
-            exposedSlots.addAll(slots);
-            return true;
+            exposedSlots.addAll(cellsBySlot.keySet());
+            exposedSlots.unstableSort(null);
+            cellsBySlot.clear();
+            isIndexOutdated = true;
+            return 1;
         }
         FilterSet.Changes changes = next.compareCells(previous);
-        long[] isRetracted = changes.isRetracted();
-        char[] cells = coveringCells;
-        for (int position = 0, end = slots.size() * depth; position < end; position++) {
-            if ((isRetracted[cells[position] >>> 6] >>> cells[position] & 1) != 0) {
-                exposedSlots.add(slots.getInt(position / depth));
-            }
+        if (isIndexOutdated) {
+            rebuildIndex();
         }
-        return changes.cellCount() > next.cells.getCellCount() / LARGE_CHANGE_DIVISOR;
+        index.collectSlots(changes, exposedSlots);
+        exposedSlots.removeIf(slot -> !usesRetractedCell(cellsBySlot.get(slot), changes));
+        return (double) changes.cellCount() / Math.max(1, next.cells.getCellCount());
     }
 
-    /** Makes the candidate {@code truck} in {@code slot} hidden if enough filters cover it, and otherwise not hidden. */
-    public boolean tryHide(int slot, byte[] truck) {
-        if (filters.cells.getChunkCount() == 0) {
-            removeSlot(slot);
+    /** Makes the truck in {@code slot} hidden if enough filters cover its {@code key} from {@link #getScale}, and otherwise not hidden. */
+    public boolean tryHide(int slot, long key) {
+        if (slot >= CellIndex.MAX_SLOT_COUNT) {
             return false;
         }
-        long key = scale.computeHidingKey(truck);
         int depth = filters.getDepth();
-        int index = isHidden.get(slot) ? indicesBySlot.get(slot) : -1;
-        if (index >= 0 && filters.cells.areCovering(coveringCells, index * depth, depth, key)) {
+        long previousCells = cellsBySlot.get(slot);
+        if (previousCells != NO_CELLS && filters.cells.areCovering(unpackCells(previousCells), 0, depth, key)) {
             return true;
         }
-        if (filters.cells.findCovering(key, depth, foundCells) < depth) {
-            removeSlot(slot);
+        if (filters.cells.findCovering(key, depth, cells) < depth) {
+            if (previousCells != NO_CELLS) {
+                cellsBySlot.remove(slot);
+            }
             return false;
         }
-        if (index < 0) {
-            index = slots.size();
-            slots.add(slot);
-            isHidden.set(slot);
-            indicesBySlot.put(slot, index);
-            coveringCells = CharArrays.grow(coveringCells, slots.size() * depth);
+        long packedCells = 0;
+        for (int rank = 0; rank < depth; rank++) {
+            packedCells |= (long) cells[rank] << (rank * Character.SIZE);
+            if (!isIndexOutdated && (previousCells == NO_CELLS || !containsCell(previousCells, cells[rank]))) {
+                isIndexOutdated = !index.tryAddPair(cells[rank], slot);
+            }
         }
-        System.arraycopy(foundCells, 0, coveringCells, index * depth, depth);
+        cellsBySlot.put(slot, packedCells);
         return true;
     }
 
-    /** Returns whether the truck in {@code slot} was hidden. */
-    public boolean removeSlot(int slot) {
-        if (!isHidden.get(slot)) {
-            return false;
+    /** Does nothing unless the truck in {@code slot} is hidden. */
+    public void removeSlot(int slot) {
+        cellsBySlot.remove(slot);
+    }
+
+    private void rebuildIndex() {
+        isIndexOutdated = false;
+        LongArrayList pairs = new LongArrayList(cellsBySlot.size() * filters.getDepth());
+        Int2LongMaps.fastForEach(cellsBySlot, entry -> {
+            for (int rank = 0; rank < filters.getDepth(); rank++) {
+                pairs.add(CellIndex.packPair(getCell(entry.getLongValue(), rank), entry.getIntKey()));
+            }
+        });
+        index.replacePairs(pairs.elements());
+    }
+
+    private boolean usesRetractedCell(long packedCells, FilterSet.Changes changes) {
+        for (int rank = 0; packedCells != NO_CELLS && rank < filters.getDepth(); rank++) {
+            if (changes.isRetracted(getCell(packedCells, rank))) {
+                return true;
+            }
         }
-        isHidden.clear(slot);
-        int index = indicesBySlot.remove(slot);
-        int lastSlot = slots.popInt();
-        if (lastSlot != slot) {
-            int depth = filters.getDepth();
-            slots.set(index, lastSlot);
-            indicesBySlot.put(lastSlot, index);
-            System.arraycopy(coveringCells, slots.size() * depth, coveringCells, index * depth, depth);
+        return false;
+    }
+
+    private boolean containsCell(long packedCells, char cell) {
+        boolean isFound = false;
+        for (int rank = 0; rank < filters.getDepth(); rank++) {
+            isFound |= getCell(packedCells, rank) == cell;
         }
-        return true;
+        return isFound;
+    }
+
+    private char[] unpackCells(long packedCells) {
+        for (int rank = 0; rank < cells.length; rank++) {
+            cells[rank] = getCell(packedCells, rank);
+        }
+        return cells;
+    }
+
+    private static char getCell(long packedCells, int rank) {
+        return (char) (packedCells >>> (rank * Character.SIZE));
     }
 }

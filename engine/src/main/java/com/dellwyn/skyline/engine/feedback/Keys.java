@@ -69,6 +69,10 @@ final class Keys {
         return key & MASKS[dimension];
     }
 
+    static int getLevel(long key) {
+        return (int) (key >>> LEVEL_SHIFT);
+    }
+
     static long addLevels(long key, int levelCount) {
         return (key & ~LEVEL_MASK) | Math.min(MAX_LEVEL, (key >>> LEVEL_SHIFT) + levelCount) << LEVEL_SHIFT;
     }

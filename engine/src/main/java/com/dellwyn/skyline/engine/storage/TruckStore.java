@@ -39,6 +39,17 @@ public final class TruckStore {
         return Arrays.equals(blocks.getArray(), offset, offset + blocks.getLength(slot), truck, 0, truck.length);
     }
 
+    /** The same for the {@link TruckRecord} that begins the truck. It ignores the bytes after {@code record}. */
+    public boolean holdsRecord(int slot, byte @Nullable [] record) {
+        if (record == null || !contains(slot)) {
+            return record == null && !contains(slot);
+        }
+        int offset = blocks.getOffset(slot);
+        int length = TruckRecord.getByteCount(record);
+        return length <= blocks.getLength(slot)
+                && Arrays.equals(blocks.getArray(), offset, offset + length, record, 0, length);
+    }
+
     /** Returns a copy of a present truck. */
     public byte[] copyTruck(int slot) {
         return copyPrefix(slot, blocks.getLength(slot));

@@ -30,7 +30,7 @@ final class CandidateStreamTest {
             long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
 
             try {
-                stream.writeSnapshot(new BitSet(), inventory, new long[0]);
+                stream.writeSnapshot(new BitSet(), inventory, new long[0], _ -> 0);
             } catch (IllegalArgumentException e) {
                 assertThat(e).as("seed %d", seed).hasMessageStartingWith("an inventory has ");
                 continue;

@@ -34,7 +34,7 @@ final class EquipmentPrunerTest {
 
         IntStream.range(0, NAME_COUNT).forEach(index -> pruners.add(createPruner("name" + index)));
 
-        assertThat(countBytes()).isLessThan(3 * createPruner("").fleet.countBytes());
+        assertThat(countBytes()).isLessThan(3 * createPruner("").countBytes());
     }
 
     @Test
@@ -47,7 +47,7 @@ final class EquipmentPrunerTest {
             endBatch();
         }
 
-        assertThat(countBytes()).isLessThan(2 * createPruner("").fleet.countBytes());
+        assertThat(countBytes()).isLessThan(2 * createPruner("").countBytes());
     }
 
     /** No truck dominates another, so the stream must carry exactly those with the equipment. */
@@ -59,7 +59,8 @@ final class EquipmentPrunerTest {
         pruners.add(createPruner("name1"));
         CandidateStream stream =
                 new CandidateStream(new Area(new Tile(0, -0.1, 0.1, -0.1, 0.1)), trucks, new ShippingCounters());
-        pruners.getFirst().addStreams(List.of(stream), List.of(new byte[0]), new long[slotCount]);
+        pruners.getFirst().addStreams(List.of(stream));
+        pruners.getFirst().startStreams(List.of(stream), List.of(new byte[0]), new long[slotCount]);
         TruckStore shipped = new TruckStore();
 
         for (int batch = 0; batch < 200; batch++) {
@@ -99,7 +100,12 @@ final class EquipmentPrunerTest {
 
     private LocalPruner createPruner(String equipment) {
         return new LocalPruner(
-                new LocalPruner.Key(TruckSelector.parse(equipment), false), trucks, Parallelism.NONE, true);
+                TruckSelector.parse(equipment),
+                trucks,
+                new StreamSet(),
+                Parallelism.NONE,
+                new ShippingCounters(),
+                true);
     }
 
     private void putTruck(int slot, byte @Nullable [] truck) {
@@ -108,12 +114,12 @@ final class EquipmentPrunerTest {
     }
 
     private void endBatch() {
-        pruners.forEach(LocalPruner::recertify);
-        pruners.replaceAll(pruner -> pruner.rebuildIfSparse(trucks));
+        pruners.forEach(LocalPruner::updateStreams);
+        pruners.replaceAll(LocalPruner::rebuildIfSparse);
     }
 
     private long countBytes() {
-        return pruners.stream().mapToLong(pruner -> pruner.fleet.countBytes()).sum();
+        return pruners.stream().mapToLong(LocalPruner::countBytes).sum();
     }
 
     private long drawCriteria() {

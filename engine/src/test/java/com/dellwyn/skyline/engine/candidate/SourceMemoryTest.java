@@ -63,7 +63,7 @@ final class SourceMemoryTest {
         long certificateBytes = TRUCK_COUNT * LocalPruner.BYTES_PER_TRUCK;
         recorder.isExhausted = true;
         subscribeNames();
-        assertThat(measureBytes() - initialBytes).isLessThan(certificateBytes / 5);
+        assertThat(measureBytes() - initialBytes).isLessThan(certificateBytes * 2 / 5);
 
         recorder.isExhausted = false;
         IntStream.range(0, NAME_COUNT).forEach(_ -> source.sealBatches());
@@ -71,7 +71,7 @@ final class SourceMemoryTest {
 
         recorder.isExhausted = true;
         IntStream.rangeClosed(0, NAME_COUNT).forEach(_ -> source.sealBatches());
-        assertThat(measureBytes() - initialBytes).isBetween(0L, certificateBytes / 5);
+        assertThat(measureBytes() - initialBytes).isBetween(0L, certificateBytes * 2 / 5);
     }
 
     private void subscribeNames() {

@@ -5,7 +5,7 @@ package com.dellwyn.skyline.server.runtime;
  * more a use of memory matters. See docs/overload.md.
  */
 public final class HeapLimits {
-    /** Pruners for selectors and for the antipodal face get certificates up to this share. */
+    /** Pruners for selectors get certificates up to this share. */
     public static final double SECONDARY_PRUNER_SHARE = 0.65;
 
     /** From this share on, no standby fits, and idle zones make room for loading ones. */
