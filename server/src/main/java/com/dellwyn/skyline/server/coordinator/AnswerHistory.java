@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.coordinator;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ResumePoint;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
@@ -40,8 +41,8 @@ final class AnswerHistory {
     /** The changes that follow the cut are in the log from {@code endAddress} on. */
     private record LoggedCut(long number, LongList sequences, long endAddress, long timeNs) {}
 
-    /** A query that continues a held answer, and the changes from that answer to the latest cut. */
-    record Resumption(ServedQuery served, ByteString missedChanges) {}
+    /** A query that continues a held answer, the changes from that answer to the latest cut, and its {@link RevertedTrucks}. */
+    record Resumption(ServedQuery served, ByteString missedChanges, Set<String> revertedIds) {}
 
     /** Observes the multiset of the specs of the attached and the detached queries. */
     interface SpecListener {
@@ -122,13 +123,13 @@ final class AnswerHistory {
     }
 
     /**
-     * Returns an attached query with the history that follows {@code held}, or null if there is none. It is a detached query
-     * that is still open, or else a new one.
+     * Returns an attached query with the history that follows {@code held}, or null if there is none. It is {@code shadow}, or
+     * a detached query that is still open, or else a new one.
      */
     @Nullable
-    Resumption resumeQuery(ResumePoint held) {
+    Resumption resumeQuery(ResumePoint held, @Nullable ServedQuery shadow) {
         LoggedCut cut = findCut(new LongArrayList(held.getCutList()));
-        ServedQuery source = cut == null ? null : findSource(held, cut);
+        ServedQuery source = cut == null ? null : findSource(held, cut, shadow);
         if (cut == null || source == null) {
             return null;
         }
@@ -136,10 +137,13 @@ final class AnswerHistory {
         if (changes == null) {
             return null;
         }
-        if (detached.remove(source.spec, source)) {
-            attached.put(source.spec, source);
-            peakAttachedCount = Math.max(peakAttachedCount, attached.size());
-            return new Resumption(source, changes);
+        Set<String> revertedIds = RevertedTrucks.findTruckIds(held.getLaterChanges(), changes);
+        if (source.spec.hasWindow() && !revertedIds.isEmpty()) {
+            return null;
+        }
+        if (source == shadow || detached.containsEntry(source.spec, source)) {
+            attachQuery(source);
+            return new Resumption(source, changes, revertedIds);
         }
         // The source's spec has been validated.
         ServedQuery served = addQuery(source.spec);
@@ -150,7 +154,7 @@ final class AnswerHistory {
             // Its scan may select other trucks than the source has, so the source's history is not its own.
             served.buffer.digests.current = Objects.requireNonNull(source.buffer.digests).current;
         }
-        return new Resumption(served, changes);
+        return new Resumption(served, changes, revertedIds);
     }
 
     /** Begins the history of another spec for an attached query. */
@@ -165,6 +169,18 @@ final class AnswerHistory {
         }
         attached.put(spec, served);
         specListener.onSpecChanged(spec, true);
+    }
+
+    @Nullable
+    ServedQuery findDetached(QuerySpec spec) {
+        return Iterables.getFirst(detached.get(spec), null);
+    }
+
+    /** Ends the expiry of a query. */
+    void attachQuery(ServedQuery served) {
+        detached.remove(served.spec, served);
+        attached.put(served.spec, served);
+        peakAttachedCount = Math.max(peakAttachedCount, attached.size());
     }
 
     void detachQuery(ServedQuery served) {
@@ -217,14 +233,16 @@ final class AnswerHistory {
     }
 
     /** An attached query also serves: its gateway may not have noticed yet that the client is gone. */
-    private @Nullable ServedQuery findSource(ResumePoint held, LoggedCut cut) {
-        for (SetMultimap<QuerySpec, ServedQuery> queries : List.of(detached, attached)) {
-            for (ServedQuery served : queries.get(held.getSpec())) {
-                WindowDigests digests = served.buffer.digests;
-                if (served.firstCutNumber <= cut.number()
-                        && (digests == null || digests.hadDigest(held.getWindowDigest(), cut.endAddress()))) {
-                    return served;
-                }
+    private @Nullable ServedQuery findSource(ResumePoint held, LoggedCut cut, @Nullable ServedQuery shadow) {
+        Iterable<ServedQuery> candidates = Iterables.concat(
+                shadow != null && shadow.spec.equals(held.getSpec()) ? List.of(shadow) : List.of(),
+                detached.get(held.getSpec()),
+                attached.get(held.getSpec()));
+        for (ServedQuery served : candidates) {
+            WindowDigests digests = served.buffer.digests;
+            if (served.firstCutNumber <= cut.number()
+                    && (digests == null || digests.hadDigest(held.getWindowDigest(), cut.endAddress()))) {
+                return served;
             }
         }
         return null;

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import com.dellwyn.skyline.server.proto.NodeIds;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
@@ -50,12 +49,8 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
         if (sender.isClosed()) {
             return;
         }
-        if (commands.hasReachableLeaders()) {
-            List<Integer> nodeIds =
-                    links.probeNodes(commands.getReachableLeaders().getNodeIdsList());
-            sender.send(ZoneFrames.newBuilder()
-                    .setUnreachableLeaders(NodeIds.newBuilder().addAllNodeIds(nodeIds))
-                    .build());
+        if (commands.getCommandsCount() == 0) {
+            links.probeSilentLinks();
         }
         for (QueryCommand command : commands.getCommandsList()) {
             if (command.hasOpen()) {
@@ -63,6 +58,11 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
                 ZoneActor zone =
                         zonesByQueryKey.computeIfAbsent(open.getQueryKey(), key -> acquireZone(open.getZone()));
                 zone.openQuery(sender, open);
+            } else if (command.hasDemoteQueryKey()) {
+                ZoneActor zone = zonesByQueryKey.get(command.getDemoteQueryKey());
+                if (zone != null) {
+                    zone.demoteQuery(sender, command.getDemoteQueryKey());
+                }
             } else if (command.hasDetachQueryKey()) {
                 closeQuery(command.getDetachQueryKey(), true);
             } else {

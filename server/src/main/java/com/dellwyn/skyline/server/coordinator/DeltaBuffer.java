@@ -32,6 +32,7 @@ final class DeltaBuffer implements AnswerSink {
     final @Nullable WindowDigests digests;
 
     private int totalCount;
+    private int previousDigest;
     private final DeltaLog log;
     private final DetailBudget budget;
     private @Nullable FrameBuilder output;
@@ -139,7 +140,8 @@ final class DeltaBuffer implements AnswerSink {
         if (isCommandPending) {
             Objects.requireNonNull(digests).current = digest;
         } else {
-            Objects.requireNonNull(digests).appendDigest(digest);
+            previousDigest = Objects.requireNonNull(digests).current;
+            digests.appendDigest(digest);
         }
     }
 
@@ -154,23 +156,16 @@ final class DeltaBuffer implements AnswerSink {
 
     @Override
     public void onUpsert(byte[] truck, double probability) {
-        if (hasDroppedDelta()) {
+        // The answer to the opening of a shadow is neither sent nor logged.
+        if (hasDroppedDelta() || (isCommandPending && output == null)) {
             return;
         }
-        if (includesDetails) {
-            PackedChanges buffer = borrowBuffer();
-            buffer.addDetailedUpsert(
-                    truck,
-                    TruckRecord.ID_OFFSET,
-                    TruckRecord.getIdLength(truck),
-                    MemberEncoder.encodeMember(truck, probability, parameters.pickup()));
-            if (buffer.getByteCount() > MAX_BUFFERED_BYTES) {
-                ByteString changes = drainChanges();
-                chargeDelta(changes);
-                drainedChanges = hasDroppedDelta() ? null : changes;
-            }
-        } else {
-            borrowBuffer().addUpsert(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), probability);
+        PackedChanges buffer = borrowBuffer();
+        MemberEncoder.addUpsert(buffer, truck, probability, parameters);
+        if (includesDetails && buffer.getByteCount() > MAX_BUFFERED_BYTES) {
+            ByteString changes = drainChanges();
+            chargeDelta(changes);
+            drainedChanges = hasDroppedDelta() ? null : changes;
         }
     }
 
@@ -209,8 +204,10 @@ final class DeltaBuffer implements AnswerSink {
                 .setResumed(missedChanges != null)
                 .setChanges(missedChanges == null ? changes : missedChanges.concat(changes));
         if (digests != null) {
-            delta.setWindowSummary(
-                    WindowSummary.newBuilder().setTotalCount(totalCount).setDigest(digests.current));
+            delta.setWindowSummary(WindowSummary.newBuilder()
+                    .setTotalCount(totalCount)
+                    .setDigest(digests.current)
+                    .setPreviousDigest(previousDigest));
         }
         target.addDelta(delta, refersToBlocks ? blocks : List.of());
     }

@@ -19,11 +19,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The queries that one gateway has in one zone. Used on the zone's thread. */
+/** The queries and shadows that one gateway has in one zone. Used on the zone's thread. */
 final class GatewayQueries {
     private final AnswerHistory history;
     private final QueryBudget budget;
@@ -34,6 +35,12 @@ final class GatewayQueries {
     /** The latest opening or move of each query that waits for a cut or for its turn, oldest first. */
     private final Map<Long, OpenQuery> waitingCommands = new LinkedHashMap<>();
 
+    /** The queries whose deltas are only logged. One stays here until its promotion has had its turn. */
+    private final Map<Long, ServedQuery> shadows = new HashMap<>();
+
+    /** Oldest first. They wait for the zone's first cut, and for all openings. */
+    private final SequencedMap<Long, OpenQuery> waitingShadows = new LinkedHashMap<>();
+
     GatewayQueries(AnswerHistory history, QueryBudget budget, BoundedSender<ZoneFrames> sender) {
         this.budget = budget;
         this.history = history;
@@ -41,11 +48,24 @@ final class GatewayQueries {
     }
 
     boolean isEmpty() {
-        return openQueries.isEmpty() && waitingCommands.isEmpty();
+        return !hasSources() && shadows.isEmpty() && waitingShadows.isEmpty();
     }
 
-    /** Keeps {@code command} for {@link #takeMoves} or {@link #takeOpenings}. */
+    /** Returns whether a query that is no shadow is open or waits. */
+    boolean hasSources() {
+        return !openQueries.isEmpty() || !waitingCommands.isEmpty();
+    }
+
+    int getShadowCount() {
+        return shadows.size();
+    }
+
+    /** Keeps {@code command} for {@link #takeMoves}, {@link #takeOpenings} or {@link #takeShadows}. */
     void addCommand(OpenQuery command) {
+        if (command.getIsShadow()) {
+            waitingShadows.put(command.getQueryKey(), command);
+            return;
+        }
         waitingCommands.merge(
                 command.getQueryKey(),
                 command,
@@ -58,7 +78,8 @@ final class GatewayQueries {
 
     void closeQuery(long queryKey, boolean isResumable) {
         waitingCommands.remove(queryKey);
-        ServedQuery served = openQueries.remove(queryKey);
+        waitingShadows.remove(queryKey);
+        ServedQuery served = (shadows.containsKey(queryKey) ? shadows : openQueries).remove(queryKey);
         if (served == null) {
             return;
         }
@@ -70,9 +91,17 @@ final class GatewayQueries {
         }
     }
 
+    void demoteQuery(long queryKey) {
+        ServedQuery served = openQueries.remove(queryKey);
+        if (served != null) {
+            served.buffer.detachOutput();
+            shadows.put(queryKey, served);
+        }
+    }
+
     /** Returns whether a move waits whose min_cut {@code isReached}. */
     boolean hasMove(Predicate<List<Long>> isReached) {
-        return hasWaitingCommands() && streamMoves(isReached).findAny().isPresent();
+        return !waitingCommands.isEmpty() && streamMoves(isReached).findAny().isPresent();
     }
 
     /** Starts up to {@code maxCount} of those moves, the oldest first, and adds them to {@code moves}. */
@@ -91,7 +120,7 @@ final class GatewayQueries {
 
     /** Sends the changes that led to the cut in {@code header}. */
     void publishCut(ZoneFrame header) {
-        if (!openQueries.isEmpty() || hasUnsentDeltas()) {
+        if (!openQueries.isEmpty() || !shadows.isEmpty() || hasUnsentDeltas()) {
             sender.send(
                     ZoneFrames.newBuilder().addFrames(frame.drainFrame(header)).build());
         }
@@ -103,13 +132,14 @@ final class GatewayQueries {
      */
     void closeDroppedQueries(ZoneFrame header) {
         ZoneFrame.Builder notices = header.toBuilder();
-        openQueries.forEach((queryKey, served) -> {
-            if (served.buffer.hasDroppedDelta()) {
-                String refusal = served.buffer.findRefusal();
-                QueryDelta.Builder notice = QueryDelta.newBuilder().setQueryKey(queryKey);
-                notices.addDeltas(refusal == null ? notice.setDropped(true) : notice.setRefusal(refusal));
-            }
-        });
+        Stream.of(openQueries, shadows)
+                .forEach(queries -> queries.forEach((queryKey, served) -> {
+                    if (served.buffer.hasDroppedDelta()) {
+                        String refusal = served.buffer.findRefusal();
+                        QueryDelta.Builder notice = QueryDelta.newBuilder().setQueryKey(queryKey);
+                        notices.addDeltas(refusal == null ? notice.setDropped(true) : notice.setRefusal(refusal));
+                    }
+                }));
         if (notices.getDeltasCount() > 0) {
             notices.getDeltasList().forEach(notice -> closeQuery(notice.getQueryKey(), false));
             sender.send(ZoneFrames.newBuilder().addFrames(notices).build());
@@ -123,13 +153,38 @@ final class GatewayQueries {
             OpenQuery command = commands.next();
             if (!openQueries.containsKey(command.getQueryKey()) && isReached.test(command.getMinCutList())) {
                 commands.remove();
-                if (tryAdmit(command, null)) {
+                ServedQuery shadow = shadows.get(command.getQueryKey());
+                if ((shadow != null && shadow.spec.equals(command.getSpec())) || tryAdmit(command, shadow)) {
                     ServedQuery served = addOpening(command, group);
-                    if (served != null) {
-                        budget.chargeQuery(served, toParameters(command.getSpec()));
-                        openQueries.put(command.getQueryKey(), served);
-                    }
+                    budget.chargeQuery(served, toParameters(command.getSpec()));
+                    openQueries.put(command.getQueryKey(), served);
+                } else {
+                    closeQuery(command.getQueryKey(), false);
                 }
+            }
+        }
+    }
+
+    /** Adds waiting shadows to {@code group} until it is full. The zone must have a cut. */
+    void takeShadows(OpeningGroup group) {
+        while (!waitingShadows.isEmpty() && !group.isFull()) {
+            OpenQuery command = waitingShadows.pollFirstEntry().getValue();
+            if (tryAdmit(command, null)) {
+                // The queries of a lost gateway are detached, and their clients soon open shadows through another.
+                ServedQuery served = history.findDetached(command.getSpec());
+                if (served == null) {
+                    served = history.addQuery(command.getSpec());
+                    group.addShadow(served);
+                } else {
+                    history.attachQuery(served);
+                }
+                budget.chargeQuery(served, toParameters(command.getSpec()));
+                shadows.put(command.getQueryKey(), served);
+                frame.addDelta(
+                        QueryDelta.newBuilder()
+                                .setQueryKey(command.getQueryKey())
+                                .setShadowed(true),
+                        List.of());
             }
         }
     }
@@ -144,7 +199,8 @@ final class GatewayQueries {
     }
 
     List<OpenQuery> listWaitingCommands() {
-        return List.copyOf(waitingCommands.values());
+        return Stream.concat(waitingCommands.values().stream(), waitingShadows.values().stream())
+                .toList();
     }
 
     boolean hasUnsentDeltas() {
@@ -158,7 +214,7 @@ final class GatewayQueries {
     }
 
     boolean hasWaitingCommands() {
-        return !waitingCommands.isEmpty();
+        return !waitingCommands.isEmpty() || !waitingShadows.isEmpty();
     }
 
     private Stream<OpenQuery> streamMoves(Predicate<List<Long>> isReached) {
@@ -167,14 +223,12 @@ final class GatewayQueries {
                         openQueries.containsKey(command.getQueryKey()) && isReached.test(command.getMinCutList()));
     }
 
-    /** Returns null if the opening is deferred. */
-    private @Nullable ServedQuery addOpening(OpenQuery command, OpeningGroup group) {
-        AnswerHistory.Resumption resumption = command.hasHeld() ? history.resumeQuery(command.getHeld()) : null;
-        if (resumption == null && command.getRequiresResume()) {
-            history.startLogging(command.getSpec()).ifPresent(group::addResumption);
-            frame.addDelta(
-                    QueryDelta.newBuilder().setQueryKey(command.getQueryKey()).setDeferred(true), List.of());
-            return null;
+    private ServedQuery addOpening(OpenQuery command, OpeningGroup group) {
+        ServedQuery shadow = shadows.remove(command.getQueryKey());
+        AnswerHistory.Resumption resumption = command.hasHeld() ? history.resumeQuery(command.getHeld(), shadow) : null;
+        if (shadow != null && (resumption == null || resumption.served() != shadow)) {
+            budget.releaseQuery(shadow);
+            history.closeQuery(shadow);
         }
         if (resumption == null) {
             ServedQuery served = history.addQuery(command.getSpec());
@@ -185,8 +239,17 @@ final class GatewayQueries {
         ServedQuery served = resumption.served();
         served.buffer.attachOutput(frame, command, resumption.missedChanges());
         group.addResumption(served.query);
+        if (!resumption.revertedIds().isEmpty()) {
+            QueryDelta.Builder delta =
+                    QueryDelta.newBuilder().setQueryKey(command.getQueryKey()).setRevision(command.getRevision());
+            group.addScan(new RevertedTrucks(
+                            resumption.revertedIds(),
+                            toParameters(served.spec),
+                            changes -> frame.addDelta(delta.setChanges(changes), List.of()))
+                    .createQuery());
+        }
         if (!served.spec.equals(command.getSpec())) {
-            // Both deltas are in one frame, so no client receives the first alone.
+            // All deltas are in one frame, so no client receives the first alone.
             group.addMove(() -> startMove(served, command));
         }
         return served;
@@ -194,7 +257,7 @@ final class GatewayQueries {
 
     /** Returns whether {@code command} fits the budget in place of {@code replaced}, and otherwise adds its refusal. */
     private boolean tryAdmit(OpenQuery command, @Nullable ServedQuery replaced) {
-        String refusal = command.getWasAdmitted()
+        String refusal = command.getWasAdmitted() || command.getIsShadow()
                 ? budget.findMemoryRefusal()
                 : budget.findRefusal(toParameters(command.getSpec()), replaced);
         if (refusal != null) {

@@ -2,11 +2,13 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.model.Quantity;
 import com.google.protobuf.ByteString;
@@ -26,6 +28,17 @@ public final class MemberEncoder {
     private static final int FIX_BYTES = 3 * DOUBLE_FIELD_BYTES;
 
     private MemberEncoder() {}
+
+    /** Adds the upsert of {@code truck} for a query with {@code parameters} to {@code changes}. */
+    static void addUpsert(PackedChanges changes, byte[] truck, double probability, QueryParameters parameters) {
+        int idLength = TruckRecord.getIdLength(truck);
+        if (parameters.includesDetails()) {
+            changes.addDetailedUpsert(
+                    truck, TruckRecord.ID_OFFSET, idLength, encodeMember(truck, probability, parameters.pickup()));
+        } else {
+            changes.addUpsert(truck, TruckRecord.ID_OFFSET, idLength, probability);
+        }
+    }
 
     public static byte[] encodeMember(byte[] truck, double probability, Point pickup) {
         int idLength = TruckRecord.getIdLength(truck);

@@ -113,6 +113,10 @@ final class ZoneActor {
         submit(executor, commandTimer, () -> lifecycle.queries.closeQuery(sender, queryKey, isResumable));
     }
 
+    void demoteQuery(BoundedSender<ZoneFrames> sender, long queryKey) {
+        submit(executor, commandTimer, () -> lifecycle.queries.demoteQuery(sender, queryKey));
+    }
+
     /** See {@link ZoneQueries#addExplanation}. */
     void explainRecord(ExplainRecordRequest request, CompletableFuture<ExplainResponse> result) {
         submit(executor, commandTimer, () -> lifecycle.queries.addExplanation(request, result));

@@ -79,16 +79,27 @@ final class ZoneQueries {
                 .build();
     }
 
-    /** Returns the number of open queries that have a client. */
+    /** Returns the number of open queries whose deltas go to a gateway. */
     int getQueryCount() {
-        return history.getAttachedCount();
+        return history.getAttachedCount() - getShadowCount();
+    }
+
+    int getShadowCount() {
+        return gateways.values().stream()
+                .mapToInt(GatewayQueries::getShadowCount)
+                .sum();
     }
 
     List<QuerySpec> listSpecs() {
         return history.listAttachedSpecs();
     }
 
-    /** Returns whether a query or an explanation is open or waits. */
+    /** Returns whether an explanation or a query that is no shadow is open or waits. */
+    boolean hasSources() {
+        return !explanations.isEmpty() || gateways.values().stream().anyMatch(GatewayQueries::hasSources);
+    }
+
+    /** Returns whether a query, a shadow or an explanation is open or waits. */
     boolean hasClients() {
         return !gateways.isEmpty() || !explanations.isEmpty();
     }
@@ -123,6 +134,13 @@ final class ZoneQueries {
         });
     }
 
+    void demoteQuery(BoundedSender<ZoneFrames> sender, long queryKey) {
+        GatewayQueries queries = gateways.get(sender);
+        if (queries != null) {
+            queries.demoteQuery(queryKey);
+        }
+    }
+
     /** Completes {@code result} at the first cut that reaches the request's min_cut, unless it is done before. */
     void addExplanation(ExplainRecordRequest request, CompletableFuture<ExplainResponse> result) {
         explanations.put(result, request);
@@ -140,7 +158,7 @@ final class ZoneQueries {
 
     /**
      * Call it at each tick of a zone without a cut that does not fit in memory. Refuses its clients once the shortage has lasted
-     * for the timeout, except for the queries that another zone still serves.
+     * for the timeout, except for shadows.
      */
     void onMemoryShortage(MemoryAdmission.Shortage shortage) {
         if (!hasClients()) {
@@ -154,8 +172,7 @@ final class ZoneQueries {
         }
         for (GatewayQueries queries : gateways.values()) {
             queries.refuseOpenings(
-                    command -> !command.getRequiresResume()
-                            && (!command.getWasAdmitted() || durationNs >= ADMITTED_MEMORY_TIMEOUT_NS),
+                    command -> !command.getWasAdmitted() || durationNs >= ADMITTED_MEMORY_TIMEOUT_NS,
                     shortage.reason());
             queries.publishCut(header);
         }
@@ -273,6 +290,9 @@ final class ZoneQueries {
             Map.Entry<BoundedSender<ZoneFrames>, GatewayQueries> first = gateways.pollFirstEntry();
             gateways.putLast(first.getKey(), first.getValue());
             first.getValue().takeOpenings(group, this::isReached);
+        }
+        if (zone.isConsistent()) {
+            gateways.values().forEach(queries -> queries.takeShadows(group));
         }
         group.openIn(zone);
         finishEncoding();

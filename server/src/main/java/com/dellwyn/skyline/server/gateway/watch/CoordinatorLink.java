@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
-import com.dellwyn.skyline.server.proto.NodeIds;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.QueryDelta;
+import com.dellwyn.skyline.server.proto.ResumePoint;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
@@ -39,39 +39,33 @@ final class CoordinatorLink {
 
     private static final long LAG_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** Outlasts the difference between the times at which two nodes find a third unreachable, or reachable again. */
-    private static final int CUT_OFF_REPORT_COUNT = 3;
-
     /** Covers the messages that arrive while a request passes through two busy threads, or the stream falls behind. */
     private static final int PREFETCHED_MESSAGE_COUNT = 256;
 
-    private final int nodeId;
+    final int nodeId;
+
     private final QueryRouter router;
     private final WatchServices services;
     private final Executor eventLoop;
-    private final LinkHealth health = new LinkHealth();
 
     private final Long2ObjectMap<Opening> openings = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<ZoneProgress> zones = new Long2ObjectOpenHashMap<>();
+    private final Map<ZoneKey, ZoneProgress> progressByZone = new HashMap<>();
     private final Map<ZoneKey, OpeningWindow> windows = new HashMap<>();
     private final SequencedSet<OpeningWindow> changedWindows = new LinkedHashSet<>();
 
-    /** The openings that have been sent and have no first answer, oldest first. */
+    /** The sources that have been sent and have no first delta, oldest first. */
     private final SequencedSet<Opening> unansweredOpenings = new LinkedHashSet<>();
 
     private final QueryCommands.Builder commands = QueryCommands.newBuilder();
 
     private @Nullable AnswerStream stream;
+    private boolean hasFailed;
     private boolean isSendScheduled;
     private long nextKey = 1;
     private long idleNanos;
     private long slotExpiryNanos;
     private long lagCheckNs;
-
-    /** The consecutive lag checks in which the coordinator has not reached a leader. */
-    private int cutOffReportCount;
-
-    private List<Integer> unreachableLeaderIds = List.of();
 
     CoordinatorLink(int nodeId, QueryRouter router, WatchServices services, Executor eventLoop) {
         this.nodeId = nodeId;
@@ -81,21 +75,14 @@ final class CoordinatorLink {
         connect();
     }
 
-    LinkHealth.State getState() {
-        return health.getState();
+    /** Returns whether the stream has ended or the node was unreachable, and no new stream has answered since. */
+    boolean hasFailed() {
+        return hasFailed;
     }
 
-    boolean isUsable() {
-        return getState() != LinkHealth.State.FAILED && getState() != LinkHealth.State.CUT_OFF;
-    }
-
-    /** Returns the leaders that the coordinator cannot reach, if it is cut off. */
-    List<Integer> listUnreachableLeaderIds() {
-        return getState() == LinkHealth.State.CUT_OFF ? unreachableLeaderIds : List.of();
-    }
-
-    boolean isLagging(ZoneProgress zone) {
-        return services.freshness().computeAgeNanos(zone.cut) >= MAX_HEALTHY_LAG_NS + getAgeAllowanceNs();
+    /** Returns the zones that have answered an opening of this link. The caller must not modify the map. */
+    Map<ZoneKey, ZoneProgress> getProgressByZone() {
+        return progressByZone;
     }
 
     private long getAgeAllowanceNs() {
@@ -107,34 +94,53 @@ final class CoordinatorLink {
         return idleNanos;
     }
 
-    Opening addOpening(Query query, ZoneKey zone, OpeningWindow.Priority priority) {
+    /** {@link #startSource} or {@link #startShadow} must follow. */
+    Opening addOpening(Query query, ZoneKey zone) {
         OpeningWindow window = windows.computeIfAbsent(zone, OpeningWindow::new);
         Opening opening = new Opening(nextKey++, query, this, window);
         openings.put(opening.key, opening);
-        window.add(opening, priority);
-        scheduleAdmission(window);
+        window.add();
         return opening;
     }
 
-    void promoteRelocation(Opening opening, OpeningWindow.Priority priority) {
-        opening.window.promoteRelocation(opening, priority);
+    /** Queues a new opening or a shadow for its first delta. */
+    void startSource(Opening opening, @Nullable ResumePoint resumePoint, OpeningWindow.Priority priority) {
+        opening.resumePoint = resumePoint;
+        opening.requestNanos = services.getMonotonicNs();
+        opening.window.enqueue(opening, priority);
+        if (resumePoint != null && priority == OpeningWindow.Priority.BULK) {
+            opening.window.assumeSmallAnswers();
+        }
         scheduleAdmission(opening.window);
+    }
+
+    /** A shadow has no first answer, so it does not wait in its window. */
+    void startShadow(Opening opening) {
+        Query query = opening.query;
+        sendCommand(QueryCommand.newBuilder()
+                .setOpen(requestRevision(opening, query.getShadowedRevision(), query.getShadowedDefinition())
+                        .setIsShadow(true)));
+    }
+
+    void demoteSource(Opening opening) {
+        opening.isStreaming = false;
+        sendCommand(QueryCommand.newBuilder().setDemoteQueryKey(opening.key));
     }
 
     /** Sends the query's latest revision, unless an earlier one is unanswered: a burst of moves is conflated. */
     void sendMoveIfDue(Opening opening) {
-        if (opening.progress != null
+        if (opening.isStreaming
                 && opening.answeredRevision == opening.requestedRevision
                 && opening.requestedRevision < opening.query.getRevision()) {
-            commands.addCommands(QueryCommand.newBuilder().setOpen(requestLatestRevision(opening)));
-            scheduleSend();
+            sendCommand(QueryCommand.newBuilder().setOpen(requestLatestRevision(opening)));
         }
     }
 
     /** With {@code isResumable}, the coordinator keeps the query for a while. */
     void removeOpening(Opening opening, boolean isResumable) {
         openings.remove(opening.key);
-        bindProgress(opening, null);
+        unansweredOpenings.remove(opening);
+        releaseProgress(opening);
         opening.window.remove(opening);
         if (opening.window.isEmpty()) {
             windows.remove(opening.window.zone);
@@ -150,22 +156,17 @@ final class CoordinatorLink {
     /** Detects failures, reconnects, and expires window slots. */
     void maintain(long elapsedNanos) {
         idleNanos = openings.isEmpty() ? idleNanos + elapsedNanos : 0;
-        LinkHealth.State previousState = health.getState();
-        health.advance(elapsedNanos);
         if (services.channels().getLiveness().isUnreachable(nodeId)) {
             if (stream != null) {
                 fail(Status.DEADLINE_EXCEEDED.withDescription("the node is unreachable"));
             }
         } else if (stream == null) {
             connect();
-        } else if (health.getState() != previousState) {
-            LOGGER.info("The coordinator on node {} is healthy again", nodeId);
-            router.invalidateRoutes();
         }
         lagCheckNs += elapsedNanos;
         if (lagCheckNs >= LAG_CHECK_INTERVAL_NS + getAgeAllowanceNs() / 2) {
             lagCheckNs = 0;
-            checkLag();
+            probeIfLagging();
         }
         slotExpiryNanos += elapsedNanos;
         if (slotExpiryNanos >= SLOT_EXPIRY_INTERVAL_NANOS) {
@@ -176,7 +177,12 @@ final class CoordinatorLink {
                 }
             }
             for (ZoneProgress zone : zones.values()) {
-                services.metrics().cutAge.record(services.freshness().computeAgeNanos(zone.cut), TimeUnit.NANOSECONDS);
+                zone.discardExpiredFrames(services.getMonotonicNs());
+                if (!zone.isLagging()) {
+                    services.metrics()
+                            .cutAge
+                            .record(services.freshness().computeAgeNanos(zone.cut), TimeUnit.NANOSECONDS);
+                }
             }
         }
     }
@@ -185,7 +191,6 @@ final class CoordinatorLink {
         AnswerStream closed = stream;
         stream = null;
         commands.clear();
-        cutOffReportCount = 0;
         if (closed != null) {
             closed.call.cancel("the gateway closed the stream", null);
         }
@@ -207,29 +212,19 @@ final class CoordinatorLink {
     }
 
     private void fail(Status status) {
-        if (health.getState() != LinkHealth.State.FAILED) {
+        if (!hasFailed) {
             LOGGER.warn("Lost the coordinator on node {} with {} queries: {}", nodeId, openings.size(), status);
             services.metrics().failovers.increment();
         }
         disconnect();
-        health.onFailure(status.getCode() == Status.Code.DEADLINE_EXCEEDED);
-        router.onOpeningsLost(List.copyOf(openings.values()));
+        hasFailed = true;
+        List.copyOf(openings.values()).forEach(router::onOpeningLost);
     }
 
-    /**
-     * Asks a lagging coordinator whether it reaches the leaders. The request also ends this stream if it is half-open, and
-     * makes the coordinator probe its own streams. So a healthy or idle cluster needs no keep-alive messages.
-     */
-    private void checkLag() {
-        if (stream != null
-                && (health.getState() == LinkHealth.State.CUT_OFF
-                        || router.isEndOfBrokenLink(nodeId)
-                        || hasLagOf(MAX_HEALTHY_LAG_NS + getAgeAllowanceNs()))) {
-            stream.call.sendMessage(QueryCommands.newBuilder()
-                    .setReachableLeaders(NodeIds.newBuilder().addAllNodeIds(router.listReachableLeaderIds()))
-                    .build());
-        } else {
-            cutOffReportCount = 0;
+    /** The write ends this stream if it is half-open, so a healthy or idle cluster needs no keep-alive messages. */
+    private void probeIfLagging() {
+        if (stream != null && hasLagOf(MAX_HEALTHY_LAG_NS + getAgeAllowanceNs())) {
+            stream.call.sendMessage(QueryCommands.getDefaultInstance());
         }
     }
 
@@ -247,124 +242,113 @@ final class CoordinatorLink {
         return zones.values().stream().anyMatch(zone -> freshness.computeAgeNanos(zone.cut) >= minAgeNs);
     }
 
-    /** Another coordinator can do better only if every partition has a leader. */
-    private void onUnreachableLeaders(List<Integer> nodeIds) {
-        unreachableLeaderIds = nodeIds;
-        cutOffReportCount = nodeIds.isEmpty() ? 0 : cutOffReportCount + 1;
-        if (health.getState() == LinkHealth.State.CUT_OFF) {
-            if (nodeIds.isEmpty()) {
-                health.onLeadersReached();
-                router.invalidateRoutes();
-            }
-        } else if (!nodeIds.isEmpty()
-                && services.freshness().isEveryPartitionConfirmed()
-                && (router.isEndOfBrokenLink(nodeId)
-                        || (cutOffReportCount >= CUT_OFF_REPORT_COUNT && hasLagOf(FreshnessMonitor.VALIDITY_NANOS)))) {
-            LOGGER.warn(
-                    "The coordinator on node {} cannot reach the leaders on nodes {}, so its {} queries move",
-                    nodeId,
-                    nodeIds,
-                    openings.size());
-            services.metrics().failovers.increment();
-            health.onCutOff();
-            router.invalidateRoutes();
-        }
-    }
-
     private void onFrame(ZoneFrame frame) {
+        long nowNs = services.getMonotonicNs();
         ZoneProgress progress = zones.get(frame.getZoneInstance());
         if (progress == null) {
-            progress = new ZoneProgress(frame.getZoneInstance());
+            progress = new ZoneProgress(frame.getZoneInstance(), nowNs);
         }
-        Cut cut = Cut.create(frame.getCutCount(), frame::getCut);
-        if (!cut.hasSameSequences(progress.cut)) {
-            progress.cut = cut;
-        }
+        progress.addFrame(frame, Cut.create(frame.getCutCount(), frame::getCut), nowNs);
         for (int index = 0; index < frame.getDeltasCount(); index++) {
             QueryDelta delta = frame.getDeltas(index);
             Opening opening = openings.get(delta.getQueryKey());
             if (opening != null) {
-                onDelta(opening, delta, ResolvedDelta.resolveBlocks(delta, frame), progress);
+                onDelta(opening, delta, frame, progress);
             }
         }
     }
 
-    private void onDelta(Opening opening, QueryDelta delta, ResolvedDelta resolved, ZoneProgress progress) {
-        if (!delta.getRefusal().isEmpty()) {
-            opening.query.onRefusal(delta.getRefusal());
-            return;
-        }
+    private void onDelta(Opening opening, QueryDelta delta, ZoneFrame frame, ZoneProgress progress) {
         if (delta.getDropped()) {
-            router.onOpeningsLost(List.of(opening));
-            return;
+            router.onOpeningLost(opening);
+        } else if (!delta.getRefusal().isEmpty()) {
+            if (opening.isShadow()) {
+                router.onShadowRefused(opening.query);
+            } else {
+                opening.query.onRefusal(delta.getRefusal());
+            }
+        } else if (delta.getShadowed()) {
+            startRevision(opening, progress);
+            opening.query.routingDueNs = services.getMonotonicNs();
+        } else if (delta.getReset() || delta.getResumed()) {
+            onFirstDelta(opening, delta, progress);
+            opening.query.onDelta(delta, ResolvedDelta.resolveBlocks(delta, frame));
+        } else if (opening.isStreaming) {
+            // Other deltas were in flight at a demotion.
+            if (opening.answeredRevision != delta.getRevision()) {
+                startRevision(opening, progress);
+            }
+            opening.query.onDelta(delta, ResolvedDelta.resolveBlocks(delta, frame));
         }
-        if (delta.getDeferred()) {
-            opening.window.onAnswered(opening, 0);
-            router.repeatRelocation(opening);
-            return;
+    }
+
+    private void onFirstDelta(Opening opening, QueryDelta delta, ZoneProgress progress) {
+        opening.isStreaming = true;
+        unansweredOpenings.remove(opening);
+        opening.window.onAnswered(opening, delta.getChanges().size());
+        scheduleAdmission(opening.window);
+        if (opening.resumePoint != null) {
+            (delta.getResumed() ? services.metrics().resumes : services.metrics().resumeResets).increment();
+            opening.resumePoint = null;
         }
-        if (delta.getResumed() && !opening.query.holdsAnswer(opening.resumePoint)) {
-            // The source has advanced the client meanwhile. This zone is loaded now, so it answers the next opening at
-            // once.
-            opening.query.onLateRelocation();
-            opening.query.detachOpening(opening);
-            router.routeQuery(opening.query, OpeningWindow.Priority.BULK);
-            return;
-        }
-        if (delta.getReset() || delta.getResumed()) {
-            bindProgress(opening, progress);
-            opening.window.onAnswered(opening, delta.getChanges().size());
-            scheduleAdmission(opening.window);
-            if (opening.resumePoint != null) {
-                (delta.getResumed() ? services.metrics().resumes : services.metrics().resumeResets).increment();
-                opening.resumePoint = null;
+        startRevision(opening, progress);
+    }
+
+    /** Records that the evaluator has answered the requested revision at the latest cut of {@code progress}. */
+    private void startRevision(Opening opening, ZoneProgress progress) {
+        if (opening.progress == null) {
+            opening.progress = progress;
+            if (progress.openingCount++ == 0) {
+                zones.put(progress.zoneInstance, progress);
+                progressByZone.put(opening.window.zone, progress);
+                services.watchedZones().addZone(progress);
             }
         }
-        if (opening.answeredRevision != delta.getRevision()) {
-            opening.answeredRevision = delta.getRevision();
-            opening.answeredDefinition = opening.requestedDefinition;
-        }
+        opening.firstCutNumber = progress.getCutNumber();
+        opening.answeredRevision = opening.requestedRevision;
+        opening.answeredDefinition = opening.requestedDefinition;
         sendMoveIfDue(opening);
-        opening.query.onDelta(opening, delta, resolved);
     }
 
-    private void bindProgress(Opening opening, @Nullable ZoneProgress progress) {
-        unansweredOpenings.remove(opening);
-        if (opening.progress != null && --opening.progress.openingCount == 0) {
-            zones.remove(opening.progress.zoneInstance);
-            services.watchedZones().removeZone(opening.progress);
-        }
-        opening.progress = progress;
-        if (progress != null && progress.openingCount++ == 0) {
-            zones.put(progress.zoneInstance, progress);
-            services.watchedZones().addZone(progress);
+    private void releaseProgress(Opening opening) {
+        ZoneProgress progress = opening.progress;
+        if (progress != null && --progress.openingCount == 0) {
+            zones.remove(progress.zoneInstance);
+            progressByZone.remove(opening.window.zone, progress);
+            services.watchedZones().removeZone(progress);
         }
     }
 
-    private void addOpenCommand(Opening opening, long nowNanos) {
+    private void addOpenCommand(Opening opening) {
         OpenQuery.Builder command = requestLatestRevision(opening)
                 .setAcceptsBlocks(true)
                 .setWasAdmitted(opening.query.wasAdmitted())
                 .addAllMinCut(opening.query.getMinCut().toList());
-        opening.requestNanos = nowNanos;
         unansweredOpenings.add(opening);
-        opening.resumePoint = opening.query.needsReset(opening) ? null : opening.query.createResumePoint();
         if (opening.resumePoint != null) {
-            command.setHeld(opening.resumePoint)
-                    .setRequiresResume(opening.query.requiresResume(opening, services.freshness(), nowNanos));
+            command.setHeld(opening.resumePoint);
         }
         commands.addCommands(QueryCommand.newBuilder().setOpen(command));
     }
 
     /** At most one revision of an opening is unanswered. */
     private static OpenQuery.Builder requestLatestRevision(Opening opening) {
-        opening.requestedRevision = opening.query.getRevision();
-        opening.requestedDefinition = opening.query.getDefinition();
+        return requestRevision(opening, opening.query.getRevision(), opening.query.getDefinition());
+    }
+
+    private static OpenQuery.Builder requestRevision(Opening opening, int revision, QueryDefinition definition) {
+        opening.requestedRevision = revision;
+        opening.requestedDefinition = definition;
         return OpenQuery.newBuilder()
                 .setQueryKey(opening.key)
                 .setZone(opening.window.zone)
-                .setSpec(opening.query.getDefinition().spec())
-                .setRevision(opening.requestedRevision);
+                .setSpec(definition.spec())
+                .setRevision(revision);
+    }
+
+    private void sendCommand(QueryCommand.Builder command) {
+        commands.addCommands(command);
+        scheduleSend();
     }
 
     private void scheduleAdmission(OpeningWindow window) {
@@ -392,8 +376,8 @@ final class CoordinatorLink {
         while (!changedWindows.isEmpty()) {
             OpeningWindow window = changedWindows.removeFirst();
             for (Opening opening = window.admitNext(nowNanos); opening != null; opening = window.admitNext(nowNanos)) {
-                if (!opening.query.suspendIfBacklogged(opening)) {
-                    addOpenCommand(opening, nowNanos);
+                if (!opening.query.suspendIfBacklogged()) {
+                    addOpenCommand(opening);
                     services.metrics().openings.increment();
                 }
             }
@@ -419,14 +403,12 @@ final class CoordinatorLink {
             if (stream != this) {
                 return;
             }
-            if (health.getState() == LinkHealth.State.FAILED) {
+            if (hasFailed) {
+                LOGGER.info("The coordinator on node {} answers again", nodeId);
+                hasFailed = false;
                 router.invalidateRoutes();
             }
-            health.onMessage();
             message.getFramesList().forEach(CoordinatorLink.this::onFrame);
-            if (message.hasUnreachableLeaders()) {
-                onUnreachableLeaders(message.getUnreachableLeaders().getNodeIdsList());
-            }
             // Each request wakes the transport's thread, so requests are batched. gRPC delivers messages in one task
             // for as long as any arrive, so a request waits for the writes that the earlier messages caused.
             if (++consumedMessageCount == PREFETCHED_MESSAGE_COUNT / 2) {

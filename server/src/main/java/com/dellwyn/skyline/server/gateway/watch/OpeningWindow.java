@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +25,15 @@ final class OpeningWindow {
 
     private static final int MAX_LIMIT_FACTOR = 16;
 
+    /** The limit of {@link #hasSpareCapacity}. */
+    private static final int SPARE_LIMIT = 2;
+
     /** Most urgent first. An opening is admitted while fewer than its priority's limit are outstanding. */
     enum Priority {
         /** A move to another zone, or a one-shot query. */
         INTERACTIVE(32),
-        /** A new query, or one that lost its coordinator. */
-        BULK(16),
-        /** A query that another coordinator still serves. */
-        RELOCATION(2);
+        /** A new query, or one that changes its evaluator. */
+        BULK(16);
 
         private final int outstandingLimit;
 
@@ -57,9 +59,14 @@ final class OpeningWindow {
         this.zone = zone;
     }
 
-    void add(Opening opening, Priority priority) {
-        queues.get(PRIORITIES.indexOf(priority)).add(opening);
+    /** Counts an opening until {@link #remove}. */
+    void add() {
         openingCount++;
+    }
+
+    /** Makes a counted opening wait for {@link #admitNext}. */
+    void enqueue(Opening opening, Priority priority) {
+        queues.get(PRIORITIES.indexOf(priority)).add(opening);
     }
 
     /** Until the first answer shows their size, admits as many openings as small answers allow. */
@@ -67,17 +74,15 @@ final class OpeningWindow {
         answerByteCount = Math.max(1, answerByteCount);
     }
 
-    /** Raises a relocation that still waits here to {@code priority}. */
-    void promoteRelocation(Opening opening, Priority priority) {
-        if (queues.get(PRIORITIES.indexOf(Priority.RELOCATION)).remove(opening)) {
-            queues.get(PRIORITIES.indexOf(priority)).add(opening);
-        }
+    /** Returns whether a promotion that nothing forces would be answered soon. Its client gets no changes meanwhile. */
+    boolean hasSpareCapacity() {
+        return outstanding.size() + queues.stream().mapToInt(Set::size).sum() < SPARE_LIMIT * computeLimitFactor();
     }
 
     /** Returns the next opening to send and counts it as outstanding, or returns null if none may be sent now. */
     @Nullable
     Opening admitNext(long nowNanos) {
-        int factor = answerByteCount == 0 ? 1 : Math.clamp(LARGE_ANSWER_BYTES / answerByteCount, 1, MAX_LIMIT_FACTOR);
+        int factor = computeLimitFactor();
         for (int index = 0; index < queues.size(); index++) {
             if (!queues.get(index).isEmpty() && outstanding.size() < factor * PRIORITIES.get(index).outstandingLimit) {
                 Opening opening = queues.get(index).removeFirst();
@@ -110,5 +115,9 @@ final class OpeningWindow {
 
     boolean isEmpty() {
         return openingCount == 0;
+    }
+
+    private int computeLimitFactor() {
+        return answerByteCount == 0 ? 1 : Math.clamp(LARGE_ANSWER_BYTES / answerByteCount, 1, MAX_LIMIT_FACTOR);
     }
 }

@@ -23,22 +23,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the client's answer plus the pending changes is the exact answer at the source's cut. Closing the
  * source therefore discards the pending changes, and the next source starts with a reset, or resumes from the client's
  * answer. Its first delta is withheld until its cut and revision cover what the client holds, so neither ever decreases.
+ * Only the source advances the client, so the answer that a new source resumes from cannot change meanwhile.
  */
 final class Query {
     /** How long a first answer may wait for a fresh cut. */
     private static final long FIRST_ANSWER_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
-
-    /** How long the client stays at the answer from which a replacement is asked to resume. */
-    private static final long RELOCATION_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    /** The hold doubles after each attempt that it was too short for, up to 800 ms, which keeps the answer fresh. */
-    private static final int MAX_HOLD_DOUBLING_COUNT = 2;
-
-    /** After this many such attempts, a relocation takes a reset. */
-    private static final int MAX_LATE_RELOCATION_COUNT = 5;
-
-    /** How long a relocation is repeated before it accepts a reset. A zone can start again from another log in this time. */
-    private static final long MAX_DEFERRAL_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int MIN_BACKLOG_LIMIT_BYTES = 64 << 10;
 
@@ -47,16 +36,29 @@ final class Query {
 
     final String id;
     int shardHash;
-    int routingEpoch;
+    int routingVersion;
+
+    /** When the router examines this query again, even if no route has changed. */
+    long routingDueNs;
+
+    /** When the source and the shadow change roles without a cause. */
+    long swapDueNs;
+
+    /** No shadow is opened before this, because a zone has refused one. */
+    long shadowRetryNs;
+
+    /** Since when the source has been outside the query's route. */
+    OptionalLong relocationStartNs = OptionalLong.empty();
+
     int sessionIndex;
 
     /** The opening whose deltas are forwarded. */
     @Nullable
     Opening source;
 
-    /** The opening that becomes the source with its first answer. Null while there is no source. */
+    /** The opening that can become the source without a reset. Null while there is no source. */
     @Nullable
-    Opening replacement;
+    Opening shadow;
 
     private final WatchSession session;
     private final long createdNanos;
@@ -90,13 +92,11 @@ final class Query {
 
     private Cut heldCut = Cut.EMPTY;
 
+    /** The query at {@link #sentRevision}. */
+    private @Nullable QueryDefinition sentDefinition;
+
     private int sentRevision;
     private long sentNanos;
-
-    /** When the pending relocation was first deferred. */
-    private OptionalLong deferralNs = OptionalLong.empty();
-
-    private int lateRelocationCount;
 
     /** The first answer is never below {@code minCut}, and waits a bounded time for {@code preferredFirstCut}. */
     Query(WatchSession session, String id, QueryDefinition definition, Cut minCut, Cut preferredFirstCut) {
@@ -106,6 +106,7 @@ final class Query {
         this.minCut = minCut;
         this.preferredFirstCut = preferredFirstCut;
         createdNanos = session.getRuntime().getMonotonicNs();
+        shadowRetryNs = createdNanos;
         shardHash = session.getRuntime().getRandom().nextInt(Integer.MAX_VALUE);
     }
 
@@ -130,40 +131,38 @@ final class Query {
         return heldToken == null ? null : ResumeTokens.createResumePoint(heldToken, heldCut, definition);
     }
 
-    /** Returns whether {@code opening} is a relocation that can wait until its zone is able to resume the held answer. */
-    boolean requiresResume(Opening opening, FreshnessMonitor freshness, long nowNs) {
-        return opening == replacement
-                && opening.resumePoint != null
-                && opening.resumePoint.getSpec().equals(definition.spec())
-                && nowNs - deferralNs.orElse(nowNs) < MAX_DEFERRAL_NS
-                && !freshness.isStale(heldCut);
+    /** Returns the point from which the shadow resumes the client's answer, or null if it may need a reset. */
+    @Nullable
+    ResumePoint findShadowPoint() {
+        ResumePoint held = createResumePoint();
+        return held == null || shadow == null || shadow.answeredRevision != sentRevision
+                ? null
+                : shadow.findCommonPoint(
+                        held, heldCut, source != null && source.answeredRevision == sentRevision ? source : null);
     }
 
-    void onDeferral(long nowNs) {
-        deferralNs = OptionalLong.of(deferralNs.orElse(nowNs));
+    /** Returns the node that has published the client's answer, or -1. */
+    int getHeldEvaluatorId() {
+        return heldToken != null && heldToken.hasEvaluatorNodeId() ? heldToken.getEvaluatorNodeId() : -1;
     }
 
-    void clearDeferral() {
-        deferralNs = OptionalLong.empty();
-        lateRelocationCount = 0;
+    /** A shadow logs the revision that the client holds, because a promotion continues from that. */
+    int getShadowedRevision() {
+        return sentRevision > 0 ? sentRevision : revision;
     }
 
-    /** Records that the client had left the answer from which an opening resumed. */
-    void onLateRelocation() {
-        lateRelocationCount++;
+    QueryDefinition getShadowedDefinition() {
+        return sentDefinition == null ? definition : sentDefinition;
     }
 
-    boolean needsReset(Opening opening) {
-        return opening == replacement && lateRelocationCount >= MAX_LATE_RELOCATION_COUNT;
+    /** Returns whether the client has had an answer on this stream. */
+    boolean hasSentAnswer() {
+        return sentRevision > 0;
     }
 
     /** Returns whether a zone has answered the latest revision on this stream. */
     boolean wasAdmitted() {
         return sentRevision == revision;
-    }
-
-    boolean holdsAnswer(@Nullable ResumePoint point) {
-        return point != null && point.equals(createResumePoint());
     }
 
     QueryDefinition getDefinition() {
@@ -215,11 +214,7 @@ final class Query {
         }
     }
 
-    void onDelta(Opening opening, QueryDelta delta, ResolvedDelta resolved) {
-        if (opening == replacement && source != null) {
-            closeOpening(source);
-            clearDeferral();
-        }
+    void onDelta(QueryDelta delta, ResolvedDelta resolved) {
         if (delta.getReset() || delta.getResumed()) {
             discardPendingChanges();
             appendChanges(resolved);
@@ -245,13 +240,12 @@ final class Query {
         session.failQuery(this, Status.RESOURCE_EXHAUSTED.withDescription(reason));
     }
 
-    /** Defers {@code opening}, which is about to be sent, if the client has too much left to read. */
-    boolean suspendIfBacklogged(Opening opening) {
-        boolean isDeferred = opening == source && !session.tryStartOpening(this);
-        if (isDeferred) {
+    /** Call it before the source is sent. Returns whether the client has too much left to read, which suspends the query. */
+    boolean suspendIfBacklogged() {
+        if (!session.tryStartOpening(this)) {
             suspend();
         }
-        return isDeferred;
+        return isSuspended;
     }
 
     /** Idempotent. */
@@ -267,34 +261,45 @@ final class Query {
         isSuspended = false;
     }
 
-    void closeOpening(Opening opening) {
-        removeOpening(opening, false);
-    }
-
-    /** Closes {@code opening} so that the query can resume from its coordinator. */
-    void detachOpening(Opening opening) {
-        removeOpening(opening, true);
-    }
-
-    /** Closes all openings after the loss of the client. */
-    void detachOpenings() {
-        if (source != null && heldToken != null) {
-            detachOpening(source);
+    void closeShadow() {
+        if (shadow != null) {
+            shadow.link.removeOpening(shadow, false);
+            shadow = null;
         }
-        closeOpenings();
+    }
+
+    /** Makes the shadow the source. The old source becomes the shadow if {@code keepsSource} and its state allows, and is closed otherwise. */
+    void promoteShadow(boolean keepsSource, OpeningWindow.Priority priority) {
+        Opening promoted = requireNonNull(shadow);
+        Opening demoted = requireNonNull(source);
+        ResumePoint point = findShadowPoint();
+        discardPendingChanges();
+        source = promoted;
+        // A delta that is still in flight could otherwise pass for the first one of a later promotion.
+        if (keepsSource && demoted.isStreaming && demoted.requestedRevision == sentRevision) {
+            shadow = demoted;
+            demoted.link.demoteSource(demoted);
+        } else {
+            shadow = null;
+            demoted.link.removeOpening(demoted, false);
+        }
+        promoted.link.startSource(promoted, point == null ? createResumePoint() : point, priority);
+    }
+
+    /** Closes all openings after the loss of the client, which can resume from either evaluator. */
+    void detachOpenings() {
+        removeOpenings(heldToken != null);
     }
 
     void closeOpenings() {
-        while (source != null) {
-            closeOpening(source);
-        }
+        removeOpenings(false);
     }
 
     /**
      * Returns whether the source has answered a subscribe, a move or a reopening, and the client still waits for it.
      */
     boolean hasUnsentFirstAnswer() {
-        return source != null && (isFirstDeltaPending || source.answeredRevision > sentRevision);
+        return source != null && source.isStreaming && (isFirstDeltaPending || source.answeredRevision > sentRevision);
     }
 
     int getPendingByteCount() {
@@ -308,7 +313,10 @@ final class Query {
             return;
         }
         Opening opening = source;
-        if (opening != null && opening.progress != null && canAdvance(opening, opening.progress.cut, batch, nowNanos)) {
+        if (opening != null
+                && opening.isStreaming
+                && opening.progress != null
+                && canAdvance(opening, opening.progress.cut, batch, nowNanos)) {
             Cut cut = opening.progress.cut;
             if (cut != minCut || !pendingChanges.isEmpty() || hasUnsentFirstAnswer()) {
                 addChanges(batch, opening, cut, nowNanos);
@@ -326,12 +334,6 @@ final class Query {
     }
 
     private boolean canAdvance(Opening opening, Cut cut, FrameBatch batch, long nowNanos) {
-        if (replacement != null
-                && replacement.resumePoint != null
-                && nowNanos - replacement.requestNanos
-                        < (RELOCATION_HOLD_NANOS << Math.min(lateRelocationCount, MAX_HOLD_DOUBLING_COUNT))) {
-            return false;
-        }
         if (!isFirstDeltaPending) {
             return true;
         }
@@ -355,9 +357,16 @@ final class Query {
         sentSummary = pendingSummary;
         int digest = sentSummary == null ? 0 : sentSummary.getDigest();
         if (sentRevision != opening.answeredRevision
+                || getHeldEvaluatorId() != opening.link.nodeId
                 || (sentSummary != null && digest != requireNonNull(heldToken).getWindowDigest())) {
-            sentRevision = opening.answeredRevision;
-            heldToken = ResumeTokens.createToken(requireNonNull(opening.answeredDefinition), shardHash).toBuilder()
+            if (sentRevision != opening.answeredRevision) {
+                sentRevision = opening.answeredRevision;
+                sentDefinition = opening.answeredDefinition;
+                // The shadow must follow.
+                routingDueNs = nowNanos;
+            }
+            heldToken = ResumeTokens.createToken(requireNonNull(sentDefinition), shardHash).toBuilder()
+                    .setEvaluatorNodeId(opening.link.nodeId)
                     .setWindowDigest(digest)
                     .build();
             answer.setResumeToken(ResumeTokens.formatToken(heldToken));
@@ -376,13 +385,16 @@ final class Query {
         batch.addAnswer(minCut, answer.setQueryId(id).setRevision(sentRevision).build());
     }
 
-    private void removeOpening(Opening opening, boolean isResumable) {
-        opening.link.removeOpening(opening, isResumable);
-        if (opening == source) {
-            source = replacement;
-            discardPendingChanges();
+    private void removeOpenings(boolean isResumable) {
+        if (shadow != null) {
+            shadow.link.removeOpening(shadow, isResumable);
+            shadow = null;
         }
-        replacement = null;
+        if (source != null) {
+            source.link.removeOpening(source, isResumable);
+            source = null;
+        }
+        discardPendingChanges();
     }
 
     private void appendChanges(ResolvedDelta delta) {

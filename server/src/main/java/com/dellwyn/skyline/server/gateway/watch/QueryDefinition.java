@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.model.Quantity;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.ZoneKey;
 
 /** A validated query. The factories throw INVALID_ARGUMENT. Its {@code spec} has the selector only if that is private. */
 record QueryDefinition(QuerySpec spec, TruckSelector selector, String selectorId, FacePoint pickup) {
@@ -84,6 +85,10 @@ record QueryDefinition(QuerySpec spec, TruckSelector selector, String selectorId
     /** Returns the selector in the key of the query's zone. */
     String getZoneSelector() {
         return isPrivate() ? NearbyTrucks.SELECTOR : selector.getText();
+    }
+
+    boolean isAnsweredBy(ZoneKey zone) {
+        return zone.getSelector().equals(selector) && ZoneKeys.getTile(zone).contains(pickup);
     }
 
     private static void setLimits(QuerySpec.Builder spec, Move move) {

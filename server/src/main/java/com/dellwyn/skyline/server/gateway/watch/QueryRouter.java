@@ -2,118 +2,125 @@ package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** Selects the zone and the coordinator of each query of one event loop. Confined to that event loop. */
+/**
+ * Selects the evaluators of each query of one event loop. A query has its source on one evaluator of its zone and its shadow on
+ * another. Every change of the source is the promotion of a shadow: after a failure, behind a slow evaluator, and when a zone moves,
+ * splits or merges. See journal/twins-and-shadows.md. Confined to that event loop.
+ */
 final class QueryRouter {
     private static final long IDLE_LINK_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    /** After this time without a first answer, a query tries the other evaluator, because its own may have to load the zone. */
+    private static final long FIRST_ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** A source that lags by this much is replaced even if that resets the query. */
+    private static final long MAX_LAG_NS = TimeUnit.MILLISECONDS.toNanos(1_200);
+
+    /** The same for a source that has been outside its route for this long. */
+    private static final long RELOCATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long SHADOW_RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Each query swaps its openings at a random time within this, so that a failure finds that code compiled. */
+    private static final long MAX_SWAP_INTERVAL_NS = TimeUnit.MINUTES.toNanos(20);
 
     private final WatchServices services;
     private final Executor eventLoop;
     private final Map<Integer, CoordinatorLink> links = new HashMap<>();
-    private final Set<Integer> brokenLinkEndIds = new HashSet<>();
+
     private long viewVersion;
 
-    /** Rises whenever a route may have changed. Sessions compare it with their queries' epochs as they flush. */
-    private int epoch;
+    /** Rises whenever a route may have changed. Sessions compare it with those of their queries as they flush. */
+    private int routingVersion;
 
     QueryRouter(WatchServices services, Executor eventLoop) {
         this.services = services;
         this.eventLoop = eventLoop;
     }
 
-    void rerouteIfOutdated(Query query) {
-        if (query.routingEpoch != epoch) {
+    void addQuery(Query query, OpeningWindow.Priority priority) {
+        scheduleSwap(query);
+        routeQuery(query, priority);
+    }
+
+    void rerouteIfDue(Query query, long nowNs) {
+        if (query.routingVersion != routingVersion || nowNs - query.routingDueNs >= 0) {
             routeQuery(query, OpeningWindow.Priority.BULK);
         }
     }
 
-    /**
-     * Makes the query's openings match its route. An opening that still answers the current pickup stays until its
-     * replacement has answered, so a change of placement never interrupts a query, even if the new zone must load.
-     */
+    /** Takes the next step toward the query's route. A source that can answer stays until a shadow can take its role. */
     void routeQuery(Query query, OpeningWindow.Priority priority) {
-        query.routingEpoch = epoch;
+        query.routingVersion = routingVersion;
+        query.routingDueNs = query.swapDueNs;
         if (query.isSuspended()) {
             return;
         }
-        ClusterView.ZoneRoute route = findRoute(query);
-        CoordinatorLink link = selectLink(route, query.source);
-        ZoneKey zone = route.zone();
-
-        if (query.replacement != null && !isOpenedAt(query.replacement, link, zone)) {
-            query.closeOpening(query.replacement);
+        long nowNs = services.getMonotonicNs();
+        Evaluators evaluators = findEvaluators(query);
+        int heldEvaluatorId = query.getHeldEvaluatorId();
+        if (query.source != null && !canKeepSource(query.source, evaluators, nowNs)) {
+            replaceSource(query, priority);
+            heldEvaluatorId = -1;
         }
-        Opening source = query.source;
-        if (source != null && !isOpenedAt(source, link, zone) && !canServeMeanwhile(source, zone)) {
-            query.closeOpening(source);
-            if (query.source != null) {
-                query.source.link.promoteRelocation(query.source, priority);
+        if (query.source == null) {
+            CoordinatorLink link = evaluators.selectSourceLink(heldEvaluatorId);
+            if (link == null) {
+                return;
             }
+            query.source = link.addOpening(query, evaluators.getZone());
+            link.startSource(query.source, query.createResumePoint(), priority);
         }
-        if (link != null && query.source == null) {
-            query.source = link.addOpening(query, zone, priority);
-            if (priority == OpeningWindow.Priority.BULK && query.createResumePoint() != null) {
-                // A round trip to a zone that catches up after a takeover can take half a second.
-                query.source.window.assumeSmallAnswers();
-            }
-        } else if (link != null && query.replacement == null && !isOpenedAt(query.source, link, zone)) {
-            query.replacement = link.addOpening(query, zone, OpeningWindow.Priority.RELOCATION);
-        } else if (query.replacement == null) {
-            query.clearDeferral();
+        if (evaluators.contains(query.source)) {
+            query.relocationStartNs = OptionalLong.empty();
+        } else if (query.relocationStartNs.isEmpty()) {
+            query.relocationStartNs = OptionalLong.of(nowNs);
         }
-        sendMoveIfDue(query.source);
-        sendMoveIfDue(query.replacement);
+        if (query.shadow != null && shouldPromote(query.source, query.shadow, evaluators, nowNs)) {
+            query.promoteShadow(evaluators.contains(query.source), priority);
+            services.metrics().promotions.increment();
+            scheduleSwap(query);
+        }
+        Opening source = Objects.requireNonNull(query.source);
+        updateShadow(source, evaluators, nowNs);
+        source.link.sendMoveIfDue(source);
+        if (!isSettled(source, evaluators)) {
+            query.routingDueNs = nowNs;
+        } else if (query.shadow == null && nowNs - query.shadowRetryNs < 0) {
+            query.routingDueNs = query.shadowRetryNs;
+        } else if (query.shadow == null && nowNs - query.swapDueNs >= 0) {
+            scheduleSwap(query);
+        }
     }
 
-    /** Returns the nodes that lead a partition, and that this gateway reaches. */
-    List<Integer> listReachableLeaderIds() {
-        ClusterView view = services.views().get();
-        return IntStream.range(0, view.getPartitionCount())
-                .mapToObj(view::getReplicaNodeIds)
-                .flatMap(List::stream)
-                .distinct()
-                .filter(nodeId -> services.fleet().isLiveLeader(nodeId)
-                        && !services.channels().getLiveness().isUnreachable(nodeId))
-                .toList();
-    }
-
-    /** Returns whether a coordinator that is cut off cannot reach {@code nodeId}, which may therefore be cut off too. */
-    boolean isEndOfBrokenLink(int nodeId) {
-        return brokenLinkEndIds.contains(nodeId);
-    }
-
-    /** Closes a deferred opening. The next flush advances the client, and then opens the query again. */
-    void repeatRelocation(Opening opening) {
-        opening.query.closeOpening(opening);
-        opening.query.onDeferral(services.getMonotonicNs());
-        opening.query.routingEpoch = epoch - 1;
+    void onShadowRefused(Query query) {
+        query.closeShadow();
+        query.shadowRetryNs = services.getMonotonicNs() + SHADOW_RETRY_DELAY_NS;
+        query.routingDueNs = query.shadowRetryNs;
     }
 
     void invalidateRoutes() {
-        epoch++;
+        routingVersion++;
     }
 
-    void onOpeningsLost(List<Opening> openings) {
-        for (Opening opening : openings) {
-            Query query = opening.query;
-            // A replacement waits at the lowest priority, which does not suit a query without a source.
-            if (query.replacement != null) {
-                query.closeOpening(query.replacement);
-            }
-            if (query.source == opening) {
-                query.closeOpening(opening);
-            }
+    /** Replaces an opening that its evaluator no longer has. */
+    void onOpeningLost(Opening opening) {
+        if (opening.isShadow()) {
+            opening.query.closeShadow();
+        } else if (opening == opening.query.source) {
+            replaceSource(opening.query, OpeningWindow.Priority.BULK);
         }
-        openings.forEach(opening -> routeQuery(opening.query, OpeningWindow.Priority.BULK));
+        routeQuery(opening.query, OpeningWindow.Priority.BULK);
     }
 
     void maintainLinks(long elapsedNanos) {
@@ -122,8 +129,7 @@ final class QueryRouter {
             viewVersion = latestVersion;
             invalidateRoutes();
         }
-        brokenLinkEndIds.clear();
-        links.values().forEach(link -> brokenLinkEndIds.addAll(link.listUnreachableLeaderIds()));
+        compareEvaluators();
         for (Map.Entry<Integer, CoordinatorLink> entry : new HashMap<>(links).entrySet()) {
             CoordinatorLink link = entry.getValue();
             link.maintain(elapsedNanos);
@@ -141,68 +147,114 @@ final class QueryRouter {
         links.clear();
     }
 
-    private ClusterView.ZoneRoute findRoute(Query query) {
+    private Evaluators findEvaluators(Query query) {
         QueryDefinition definition = query.getDefinition();
-        return services.views().get().findZone(definition.pickup(), definition.getZoneSelector(), query.shardHash);
+        ClusterView.ZoneRoute route =
+                services.views().get().findZone(definition.pickup(), definition.getZoneSelector(), query.shardHash);
+        return new Evaluators(route, this::getLink);
     }
 
-    /**
-     * Returns the first usable link, else the first that is cut off from partitions, else null. A node that has just
-     * returned first needs the zone log of the node that replaced it. So during its probation it gets no query that another
-     * node serves, and an owner gets none that the first fallback can take. A fallback is not skipped otherwise, because it
-     * holds the standby. If both have just returned, this gateway was cut off, and only the owner still has its queries' cuts.
-     */
-    private @Nullable CoordinatorLink selectLink(ClusterView.ZoneRoute route, @Nullable Opening source) {
-        List<Integer> nodeIds = route.nodeIds();
-        CoordinatorLink cutOffLink = null;
-        for (int index = 0; index < nodeIds.size(); index++) {
-            if (cutOffLink != null && cutOffLink.listUnreachableLeaderIds().contains(nodeIds.get(index))) {
-                // It has no standby, and the broken link probably cuts it off too.
-                continue;
-            }
-            CoordinatorLink link = getLink(nodeIds.get(index));
-            switch (link.getState()) {
-                case INITIAL, HEALTHY -> {
-                    return link;
+    private void compareEvaluators() {
+        ListMultimap<ZoneKey, ZoneProgress> evaluatorsByZone = ArrayListMultimap.create();
+        links.values().forEach(link -> link.getProgressByZone().forEach(evaluatorsByZone::put));
+        long nowNs = services.getMonotonicNs();
+        for (Collection<ZoneProgress> evaluators : evaluatorsByZone.asMap().values()) {
+            for (ZoneProgress evaluator : evaluators) {
+                if (evaluator.updateLag(evaluators, nowNs)) {
+                    invalidateRoutes();
                 }
-                case RECOVERING -> {
-                    if (source != null
-                            && source.progress != null
-                            && source.link.isUsable()
-                            && source.window.zone.equals(route.zone())) {
-                        return source.link;
-                    }
-                    if (index > 0
-                            || nodeIds.size() == 1
-                            || !getLink(nodeIds.get(1)).isUsable()
-                            || getLink(nodeIds.get(1)).getState() == LinkHealth.State.RECOVERING) {
-                        return link;
-                    }
-                }
-                case CUT_OFF -> cutOffLink = cutOffLink == null ? link : cutOffLink;
-                case FAILED -> {}
             }
         }
-        return cutOffLink;
+    }
+
+    /** A source whose evaluator has not answered has nothing to lose, so it follows the route at once. */
+    private static boolean canKeepSource(Opening source, Evaluators evaluators, long nowNs) {
+        if (source.progress != null) {
+            return evaluators.contains(source) || source.canAnswer(source.query.getDefinition());
+        }
+        if (!evaluators.contains(source)) {
+            return source.window.zone.equals(evaluators.getZone()) && evaluators.selectSourceLink(-1) == source.link;
+        }
+        return nowNs - source.requestNanos < FIRST_ANSWER_TIMEOUT_NS
+                || evaluators.isCurrent(source.link)
+                || evaluators.findCurrentLink() == null;
+    }
+
+    private void replaceSource(Query query, OpeningWindow.Priority priority) {
+        Opening shadow = query.shadow;
+        if (shadow != null
+                && shadow.progress != null
+                && !shadow.link.hasFailed()
+                && shadow.canAnswer(query.getDefinition())) {
+            query.promoteShadow(false, priority);
+            services.metrics().promotions.increment();
+        } else {
+            query.closeOpenings();
+        }
+    }
+
+    private static boolean shouldPromote(Opening source, Opening shadow, Evaluators evaluators, long nowNs) {
+        Query query = source.query;
+        if (source.progress == null || shadow.progress == null || !shadow.isCurrent() || !evaluators.contains(shadow)) {
+            return false;
+        }
+        if (source.progress.isLagging()) {
+            long lagNs = source.progress.measureLagNs(shadow.progress, nowNs);
+            return lagNs >= MAX_LAG_NS || (lagNs > 0 && (!query.hasSentAnswer() || query.findShadowPoint() != null));
+        }
+        if (nowNs - query.relocationStartNs.orElse(nowNs) >= RELOCATION_TIMEOUT_NS) {
+            return shadow.window.hasSpareCapacity();
+        }
+        boolean isDue = query.relocationStartNs.isPresent()
+                || (!shadow.progress.isOnProbation(nowNs)
+                        && (shadow.link == evaluators.findPreferredLink() || nowNs - query.swapDueNs >= 0));
+        return isDue
+                && source.isStreaming
+                && query.wasAdmitted()
+                && shadow.window.hasSpareCapacity()
+                && shadow.progress.measureLagNs(source.progress, nowNs) == 0
+                && query.findShadowPoint() != null;
+    }
+
+    private static void updateShadow(Opening source, Evaluators evaluators, long nowNs) {
+        Query query = source.query;
+        Opening shadow = query.shadow;
+        if (shadow != null && evaluators.contains(shadow) && shadow.requestedRevision == query.getShadowedRevision()) {
+            return;
+        }
+        query.closeShadow();
+        // Before the first answer, a shadow shows whether the other evaluator has loaded the zone.
+        boolean isNeeded = query.hasSentAnswer()
+                || (source.progress == null
+                        && nowNs - source.requestNanos >= FIRST_ANSWER_TIMEOUT_NS
+                        && !evaluators.isCurrent(source.link));
+        if (isNeeded && nowNs - query.shadowRetryNs >= 0) {
+            CoordinatorLink link = evaluators.selectShadowLink(source);
+            if (link != null && query.getShadowedDefinition().isAnsweredBy(evaluators.getZone())) {
+                query.shadow = link.addOpening(query, evaluators.getZone());
+                link.startShadow(query.shadow);
+            }
+        }
+    }
+
+    /** Returns whether only an event can call for another step. A shadow's first answer is one. */
+    private static boolean isSettled(Opening source, Evaluators evaluators) {
+        Opening shadow = source.query.shadow;
+        return source.isStreaming
+                && (shadow == null
+                        || !shadow.isCurrent()
+                        || (source.isCurrent()
+                                && evaluators.contains(source)
+                                && source.link == evaluators.findPreferredLink()));
+    }
+
+    private void scheduleSwap(Query query) {
+        query.swapDueNs =
+                services.getMonotonicNs() + services.runtime().getRandom().nextLong(MAX_SWAP_INTERVAL_NS);
+        query.routingDueNs = query.swapDueNs;
     }
 
     private CoordinatorLink getLink(int nodeId) {
         return links.computeIfAbsent(nodeId, id -> new CoordinatorLink(id, this, services, eventLoop));
-    }
-
-    private static boolean isOpenedAt(@Nullable Opening opening, @Nullable CoordinatorLink link, ZoneKey zone) {
-        return opening != null && opening.link == link && opening.window.zone.equals(zone);
-    }
-
-    private static boolean canServeMeanwhile(Opening source, ZoneKey zone) {
-        return source.progress != null
-                && (source.link.isUsable() || !source.link.isLagging(source.progress))
-                && (source.requestedRevision == source.query.getRevision() || source.window.zone.equals(zone));
-    }
-
-    private static void sendMoveIfDue(@Nullable Opening opening) {
-        if (opening != null) {
-            opening.link.sendMoveIfDue(opening);
-        }
     }
 }

@@ -15,6 +15,7 @@ final class WatchMetrics {
     final Counter answers;
     final Counter packedBytes;
     final Counter openings;
+    final Counter promotions;
     final Counter resumes;
     final Counter resumeResets;
     final Counter failovers;
@@ -30,6 +31,7 @@ final class WatchMetrics {
         answers = registry.counter("skyline.gateway.answers");
         packedBytes = registry.counter("skyline.gateway.packed.bytes");
         openings = registry.counter("skyline.gateway.openings");
+        promotions = registry.counter("skyline.gateway.promotions");
         resumes = registry.counter("skyline.gateway.resumes");
         resumeResets = registry.counter("skyline.gateway.resume.resets");
         failovers = registry.counter("skyline.gateway.coordinator.failures");

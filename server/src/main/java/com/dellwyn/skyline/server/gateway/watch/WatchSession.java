@@ -176,7 +176,7 @@ public final class WatchSession {
         queriesById.put(query.id, query);
         services.metrics().queryCount.incrementAndGet();
         services.freshness().onQueryAdded();
-        router.routeQuery(query, priority);
+        router.addQuery(query, priority);
     }
 
     /** The first flush after the loss of a partition lists every query, so the client can look for another gateway. */
@@ -354,7 +354,7 @@ public final class WatchSession {
             query.resume();
             router.routeQuery(query, OpeningWindow.Priority.BULK);
         }
-        router.rerouteIfOutdated(query);
+        router.rerouteIfDue(query, nowNanos);
     }
 
     private void subscribe(Subscribe request) {

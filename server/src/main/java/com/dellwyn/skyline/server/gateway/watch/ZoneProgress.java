@@ -1,12 +1,160 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-/** The latest cut of one zone instance on one stream. Its queries read it here, so a cut costs nothing per query. */
+import com.dellwyn.skyline.server.proto.QueryDelta;
+import com.dellwyn.skyline.server.proto.ZoneFrame;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent cuts of one zone instance on one stream. Its queries read them here, so a cut costs nothing per query. Confined to the
+ * stream's event loop.
+ */
 final class ZoneProgress {
+    /** Covers the time in which a gateway notices a silent evaluator. */
+    private static final int MAX_CUT_COUNT = 64;
+
+    /** The deltas of so many cuts are kept, so that a promotion can start from an earlier cut than the client's. */
+    private static final int MAX_FRAME_COUNT = 8;
+
+    private static final long FRAME_RETENTION_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** An evaluator is behind once it lacks this many cuts of another, the first of them for {@link #MIN_LAG_NS}. */
+    private static final int MIN_LAG_CUT_COUNT = 3;
+
+    private static final long MIN_LAG_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Or once it lacks one cut for this long. Two slow evaluators whose ticks alternate lack each other's cuts for less. */
+    private static final long MAX_LAG_NS = TimeUnit.MILLISECONDS.toNanos(800);
+
+    /** How long an evaluator must keep up before queries return to it from one that does too. */
+    private static final long PROBATION_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** A cut, and while it is recent the frame that has led to it. */
+    static final class ReceivedCut {
+        final long number;
+        final Cut cut;
+        private final long arrivalNs;
+        private @Nullable ZoneFrame frame;
+        private @Nullable ListMultimap<Long, QueryDelta> deltasByKey;
+
+        private ReceivedCut(long number, Cut cut, long arrivalNs, ZoneFrame frame) {
+            this.number = number;
+            this.cut = cut;
+            this.arrivalNs = arrivalNs;
+            this.frame = frame;
+        }
+
+        @Nullable
+        ZoneFrame getFrame() {
+            return frame;
+        }
+
+        /** The frame must be present. */
+        List<QueryDelta> listDeltas(long queryKey) {
+            if (deltasByKey == null) {
+                deltasByKey = Multimaps.index(Objects.requireNonNull(frame).getDeltasList(), QueryDelta::getQueryKey);
+            }
+            return deltasByKey.get(queryKey);
+        }
+
+        private void discardFrame() {
+            frame = null;
+            deltasByKey = null;
+        }
+    }
+
     final long zoneInstance;
     volatile Cut cut = Cut.EMPTY;
     int openingCount;
 
-    ZoneProgress(long zoneInstance) {
+    /** Oldest first. */
+    private final List<ReceivedCut> cuts = new ArrayList<>();
+
+    private boolean isLagging;
+    private long probationEndNs;
+
+    ZoneProgress(long zoneInstance, long nowNs) {
         this.zoneInstance = zoneInstance;
+        probationEndNs = nowNs + PROBATION_NS;
+    }
+
+    /** Advances to {@code frameCut}, unless that is the latest cut. */
+    void addFrame(ZoneFrame frame, Cut frameCut, long nowNs) {
+        if (!cuts.isEmpty() && frameCut.hasSameSequences(cut)) {
+            return;
+        }
+        cut = frameCut;
+        cuts.add(new ReceivedCut(cuts.isEmpty() ? 0 : getCutNumber() + 1, frameCut, nowNs, frame));
+        if (cuts.size() > MAX_FRAME_COUNT) {
+            cuts.get(cuts.size() - 1 - MAX_FRAME_COUNT).discardFrame();
+        }
+        if (cuts.size() > MAX_CUT_COUNT) {
+            cuts.removeFirst();
+        }
+    }
+
+    /** Returns the number of the latest cut. */
+    long getCutNumber() {
+        return cuts.getLast().number;
+    }
+
+    /** Returns {@code lastCut} and the cuts before it from {@code minNumber} on, newest first. It is empty without {@code lastCut}. */
+    List<ReceivedCut> listCutsUpTo(Cut lastCut, long minNumber) {
+        int firstIndex = (int) Math.max(0, minNumber - cuts.getFirst().number);
+        for (int index = cuts.size() - 1; index >= firstIndex; index--) {
+            if (cuts.get(index).cut.hasSameSequences(lastCut)) {
+                return cuts.subList(firstIndex, index + 1).reversed();
+            }
+        }
+        return List.of();
+    }
+
+    void discardExpiredFrames(long nowNs) {
+        for (ReceivedCut received : cuts.subList(Math.max(0, cuts.size() - MAX_FRAME_COUNT), cuts.size())) {
+            if (nowNs - received.arrivalNs > FRAME_RETENTION_NS) {
+                received.discardFrame();
+            }
+        }
+    }
+
+    /** Returns how long this evaluator has lacked a cut of {@code other}, or 0 if that is too short to count as a lag. */
+    long measureLagNs(ZoneProgress other, long nowNs) {
+        int missingCount = 0;
+        long lagNs = 0;
+        for (ReceivedCut received : other.cuts.reversed()) {
+            if (cut.covers(received.cut)) {
+                break;
+            }
+            missingCount++;
+            lagNs = nowNs - received.arrivalNs;
+        }
+        return lagNs >= (missingCount >= MIN_LAG_CUT_COUNT ? MIN_LAG_NS : MAX_LAG_NS) ? lagNs : 0;
+    }
+
+    /** Compares this evaluator with all {@code evaluators} of its zone, and returns whether {@link #isLagging} has changed. */
+    boolean updateLag(Collection<ZoneProgress> evaluators, long nowNs) {
+        boolean wasLagging = isLagging;
+        // Each of two evaluators can lack a partition. Neither is then better.
+        isLagging = evaluators.stream()
+                .anyMatch(other -> measureLagNs(other, nowNs) > 0 && other.measureLagNs(this, nowNs) == 0);
+        if (isLagging) {
+            probationEndNs = nowNs + PROBATION_NS;
+        }
+        return isLagging != wasLagging;
+    }
+
+    /** Returns whether another evaluator of the zone is ahead. */
+    boolean isLagging() {
+        return isLagging;
+    }
+
+    boolean isOnProbation(long nowNs) {
+        return nowNs - probationEndNs < 0;
     }
 }

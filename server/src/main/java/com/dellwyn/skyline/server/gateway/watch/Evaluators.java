@@ -1,0 +1,92 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The evaluators of one zone that an event loop reaches, at one moment. */
+final class Evaluators {
+    private final ClusterView.ZoneRoute route;
+    private final IntFunction<CoordinatorLink> linksByNodeId;
+
+    /** In the order of the route. */
+    private final List<CoordinatorLink> links = new ArrayList<>(2);
+
+    Evaluators(ClusterView.ZoneRoute route, IntFunction<CoordinatorLink> linksByNodeId) {
+        this.route = route;
+        this.linksByNodeId = linksByNodeId;
+        for (int nodeId : route.evaluatorIds()) {
+            CoordinatorLink link = linksByNodeId.apply(nodeId);
+            if (!link.hasFailed()) {
+                links.add(link);
+            }
+        }
+    }
+
+    ZoneKey getZone() {
+        return route.zone();
+    }
+
+    boolean contains(Opening opening) {
+        return links.contains(opening.link) && opening.window.zone.equals(route.zone());
+    }
+
+    /** Returns whether the evaluator on {@code link} is known to have loaded the zone, and no other is ahead of it. */
+    boolean isCurrent(CoordinatorLink link) {
+        ZoneProgress progress = link.getProgressByZone().get(route.zone());
+        return progress != null && !progress.isLagging();
+    }
+
+    /** Returns the evaluator that should have the sources while all keep up, or null if none is reachable. */
+    @Nullable
+    CoordinatorLink findPreferredLink() {
+        return links.isEmpty() ? null : links.getFirst();
+    }
+
+    /** Returns an evaluator that {@link #isCurrent}, the preferred one if possible, or null. */
+    @Nullable
+    CoordinatorLink findCurrentLink() {
+        CoordinatorLink preferred = findPreferredLink();
+        return preferred != null && isCurrent(preferred)
+                ? preferred
+                : links.stream().filter(this::isCurrent).findFirst().orElse(null);
+    }
+
+    /**
+     * Returns where a new source opens, or null if no node is reachable. Without an evaluator, a fallback loads the zone.
+     *
+     * @param heldEvaluatorId the node that is sure to have published the client's cut, or -1
+     */
+    @Nullable
+    CoordinatorLink selectSourceLink(int heldEvaluatorId) {
+        for (CoordinatorLink link : links) {
+            if (link.nodeId == heldEvaluatorId) {
+                return link;
+            }
+        }
+        if (!links.isEmpty()) {
+            return Objects.requireNonNullElse(findCurrentLink(), links.getFirst());
+        }
+        for (int nodeId : route.nodeIds()) {
+            CoordinatorLink link = linksByNodeId.apply(nodeId);
+            if (!link.hasFailed()) {
+                return link;
+            }
+        }
+        return null;
+    }
+
+    /** Returns where the shadow of {@code source} opens, or null if the zone has no other evaluator. */
+    @Nullable
+    CoordinatorLink selectShadowLink(Opening source) {
+        if (!contains(source)) {
+            CoordinatorLink current = findCurrentLink();
+            return current == null ? findPreferredLink() : current;
+        }
+        return links.stream().filter(link -> link != source.link).findFirst().orElse(null);
+    }
+}
