@@ -12,7 +12,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -44,13 +43,8 @@ final class AnswerHistory {
     /** A query that continues a held answer, the changes from that answer to the latest cut, and its {@link RevertedTrucks}. */
     record Resumption(ServedQuery served, ByteString missedChanges, Set<String> revertedIds) {}
 
-    /** Observes the multiset of the specs of the attached and the detached queries. */
-    interface SpecListener {
-        void onSpecChanged(QuerySpec spec, boolean isAdded);
-    }
-
     private final Consumer<Query> queryCloser;
-    private final SpecListener specListener;
+
     private final LongSupplier nanoClock;
     private final DetailBudget details;
     private final DeltaLog log = new DeltaLog();
@@ -64,10 +58,8 @@ final class AnswerHistory {
     private int peakAttachedCount;
 
     /** {@code queryCloser} ends the evaluation of a query. */
-    AnswerHistory(
-            Consumer<Query> queryCloser, LongSupplier nanoClock, SpecListener specListener, DetailBudget details) {
+    AnswerHistory(Consumer<Query> queryCloser, LongSupplier nanoClock, DetailBudget details) {
         this.details = details;
-        this.specListener = specListener;
         this.queryCloser = queryCloser;
         this.nanoClock = nanoClock;
     }
@@ -78,31 +70,6 @@ final class AnswerHistory {
 
     List<QuerySpec> listAttachedSpecs() {
         return List.copyOf(attached.keys());
-    }
-
-    /**
-     * Closes the detached queries whose specs are not among {@code specs}, and keeps the others for another retention time.
-     * Returns a new detached query for each spec that has no query. The caller must open those.
-     */
-    List<Query> replaceDetached(Set<QuerySpec> specs) {
-        List.copyOf(detached.values()).stream()
-                .filter(served -> !specs.contains(served.spec))
-                .forEach(this::closeQuery);
-        long expiryNs = nanoClock.getAsLong() + RETENTION_NS;
-        detached.values().forEach(served -> served.expiryNs = expiryNs);
-        peakAttachedCount = Math.max(peakAttachedCount, detached.size());
-        return specs.stream().flatMap(spec -> startLogging(spec).stream()).toList();
-    }
-
-    /** Returns a new detached query, which the caller must open, unless a query has {@code spec} already. */
-    Optional<Query> startLogging(QuerySpec spec) {
-        if (attached.containsKey(spec) || detached.containsKey(spec)) {
-            return Optional.empty();
-        }
-        ServedQuery served = addQuery(spec);
-        detachQuery(served);
-        peakAttachedCount = Math.max(peakAttachedCount, detached.size());
-        return Optional.of(served.query);
     }
 
     /** Records that the deltas so far lead to {@code cut}. */
@@ -117,7 +84,6 @@ final class AnswerHistory {
     ServedQuery addQuery(QuerySpec spec) {
         ServedQuery served = new ServedQuery(spec, log, details, cuts.getLast().number());
         attached.put(spec, served);
-        specListener.onSpecChanged(spec, true);
         peakAttachedCount = Math.max(peakAttachedCount, attached.size());
         return served;
     }
@@ -160,7 +126,6 @@ final class AnswerHistory {
     /** Begins the history of another spec for an attached query. */
     void moveQuery(ServedQuery served, QuerySpec spec) {
         attached.remove(served.spec, served);
-        specListener.onSpecChanged(served.spec, false);
         served.spec = spec;
         served.firstCutNumber = cuts.getLast().number();
         served.buffer.lastAddress = DeltaLog.NO_RECORD;
@@ -168,7 +133,6 @@ final class AnswerHistory {
             served.buffer.digests.lastAddress = DeltaLog.NO_RECORD;
         }
         attached.put(spec, served);
-        specListener.onSpecChanged(spec, true);
     }
 
     @Nullable
@@ -193,7 +157,6 @@ final class AnswerHistory {
     void closeQuery(ServedQuery served) {
         attached.remove(served.spec, served);
         detached.remove(served.spec, served);
-        specListener.onSpecChanged(served.spec, false);
         queryCloser.accept(served.query);
     }
 

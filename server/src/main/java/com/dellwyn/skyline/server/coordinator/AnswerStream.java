@@ -18,13 +18,12 @@ import java.util.Map;
 /** One gateway's call to this coordinator. It routes the gateway's commands to the zones. Thread-safe. */
 final class AnswerStream implements StreamObserver<QueryCommands> {
     private final ZoneRegistry zones;
-    private final PartitionLinks links;
+
     private final BoundedSender<ZoneFrames> sender;
     private final Map<Long, ZoneActor> zonesByQueryKey = new HashMap<>();
     private final Multiset<ZoneActor> usedZones = HashMultiset.create();
 
-    AnswerStream(ZoneRegistry zones, PartitionLinks links, StreamObserver<ZoneFrames> frames, BacklogBudget backlog) {
-        this.links = links;
+    AnswerStream(ZoneRegistry zones, StreamObserver<ZoneFrames> frames, BacklogBudget backlog) {
         this.zones = zones;
         sender = new BoundedSender<>(frames, backlog);
         // The only message that nothing causes. Heartbeats would hide the failure of a node that sends but does not
@@ -50,7 +49,7 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
             return;
         }
         if (commands.getCommandsCount() == 0) {
-            links.probeSilentLinks();
+            sender.send(ZoneFrames.getDefaultInstance());
         }
         for (QueryCommand command : commands.getCommandsList()) {
             if (command.hasOpen()) {

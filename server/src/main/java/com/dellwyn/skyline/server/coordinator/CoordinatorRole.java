@@ -9,7 +9,6 @@ import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
-import com.dellwyn.skyline.server.runtime.HeapReserve;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.BacklogBudget;
 import io.grpc.BindableService;
@@ -23,36 +22,29 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToIntFunction;
 
-/** Serves the zones that gateways ask for. Its state is rebuilt from a standby, or from the partitions. */
+/** Serves the zones that gateways ask for. Its state is rebuilt from the partitions. */
 public final class CoordinatorRole implements AutoCloseable {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(80);
-
-    /** What a takeover allocates, with shares for new partition leaders and for the young generation, which then grows. */
-    private static final long TAKEOVER_BYTES_PER_TRUCK = 3_000;
 
     private final ZoneServices services;
     private final PartitionLinks links;
     private final ZoneRegistry zones;
     private final Queue<AnswerStream> streams = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean isTrimming = new AtomicBoolean();
 
     /** Apart from the engine pools, so that zones that are loading cannot delay the ticks of others. */
     private final ScheduledExecutorService timer;
 
-    /** The standbys of other coordinators' zones take at most {@code standbyLimitBytes}. */
-    public CoordinatorRole(ZoneServices services, long standbyLimitBytes) {
+    public CoordinatorRole(ZoneServices services) {
         this.services = services;
         MeterRegistry registry = services.meters();
         timer = services.runtime().createUrgentScheduler("coordinator-timer");
         links = new PartitionLinks(services, timer);
-        zones = new ZoneRegistry(services, links, standbyLimitBytes);
-        Gauge.builder("skyline.standby.zones", zones.getStandbys()::countReadyStandbys)
-                .register(registry);
+        zones = new ZoneRegistry(services, links);
         registerGauge(registry, "skyline.zones", load -> 1);
         registerGauge(registry, "skyline.zone.queries", ZoneLoad::getQueryCount);
+        registerGauge(registry, "skyline.zone.shadows", ZoneLoad::getShadowCount);
         registerGauge(registry, "skyline.zone.candidates", ZoneLoad::getCandidateCount);
         registerGauge(registry, "skyline.zone.filters", ZoneLoad::getFilterCount);
         TaskGuard.repeatTask(timer, MAINTENANCE_INTERVAL, this::runMaintenance);
@@ -64,7 +56,7 @@ public final class CoordinatorRole implements AutoCloseable {
     }
 
     public List<BindableService> getServices() {
-        return List.of(new Service(), zones.getStandbys());
+        return List.of(new Service());
     }
 
     /** A warming zone reports a lack of memory although it has no client, because control waits for it. */
@@ -110,14 +102,6 @@ public final class CoordinatorRole implements AutoCloseable {
         streams.removeIf(AnswerStream::releaseIfEnded);
         ClusterView view = services.views().get();
         zones.reconcile(view);
-        HeapReserve.INSTANCE.setTargetBytes(
-                TAKEOVER_BYTES_PER_TRUCK * zones.getStandbys().countTakeoverTrucks());
-        if (isTrimming.compareAndSet(false, true)) {
-            services.zonePool().execute(() -> {
-                TaskGuard.runLogged(zones.getStandbys()::trimTails);
-                isTrimming.set(false);
-            });
-        }
     }
 
     private final class Service extends CoordinatorGrpc.CoordinatorImplBase {
@@ -126,7 +110,7 @@ public final class CoordinatorRole implements AutoCloseable {
 
         @Override
         public StreamObserver<QueryCommands> streamAnswers(StreamObserver<ZoneFrames> frames) {
-            AnswerStream stream = new AnswerStream(zones, links, frames, backlog);
+            AnswerStream stream = new AnswerStream(zones, frames, backlog);
             streams.add(stream);
             return stream;
         }

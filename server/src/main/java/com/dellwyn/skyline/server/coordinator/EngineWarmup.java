@@ -15,7 +15,6 @@ import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
-import com.dellwyn.skyline.server.coordinator.log.EntryCodec;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import java.nio.charset.StandardCharsets;
@@ -167,7 +166,7 @@ public final class EngineWarmup implements Upstream {
     }
 
     private void appendToStandby(ZoneLogEntry entry) {
-        tail.add(EntryCodec.decodeEntry(EntryCodec.encodeEntry(entry).build()));
+        tail.add(entry);
         if (tail.size() > TAIL_ENTRY_COUNT) {
             standby.applyEntry(tail.remove());
         }

@@ -207,12 +207,6 @@ final class GatewayQueries {
         return !frame.isEmpty();
     }
 
-    Stream<List<Long>> streamHeldCuts() {
-        return waitingCommands.values().stream()
-                .filter(OpenQuery::hasHeld)
-                .map(command -> command.getHeld().getCutList());
-    }
-
     boolean hasWaitingCommands() {
         return !waitingCommands.isEmpty() || !waitingShadows.isEmpty();
     }

@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
-import com.dellwyn.skyline.server.coordinator.log.StandbyRegistry;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.HeapCorrection;
 import com.google.common.util.concurrent.RateLimiter;
@@ -15,10 +14,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which zones and standbys fit in a coordinator's heap. A zone that does not fit waits, and soon refuses its queries.
+ * Decides which zones fit in a coordinator's heap. A zone that does not fit waits, and soon refuses its queries.
  * Running out of memory would end the node's replicas too. Thread-safe.
  */
-final class MemoryAdmission implements StandbyRegistry.Admission {
+final class MemoryAdmission {
     /** A loading zone holds snapshots, about 2 MB for a partition of 50,000 trucks, in several copies. */
     private static final long HEAP_BYTES_PER_LOADING_SNAPSHOT = 12 << 20;
 
@@ -30,7 +29,6 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
     /** A zone keeps the slots of the trucks that its filters hide later, at about 1 KB each. */
     private static final long HEAP_BYTES_PER_FIRST_WAVE_TRUCK = 10 << 10;
 
-    private static final double MAX_STANDBY_HEAP_SHARE = 0.2;
     private static final Logger LOG = LoggerFactory.getLogger(MemoryAdmission.class);
 
     /** The free memory varies, and each attempt costs every partition a snapshot. The backoff doubles with each. */
@@ -38,6 +36,9 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
 
     private static final long MAX_BACKOFF_NS = RESTART_TIMEOUT_NS / 2;
     private static final long MIN_ZONE_BYTES = 4 << 20;
+
+    /** Of the zones that no client waits for. After a node's failure, all of its evaluators are replaced at once. */
+    private static final int MAX_BACKGROUND_LOAD_COUNT = 2;
 
     /** Long enough for idle zones to be evicted. */
     private static final long SHORTAGE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
@@ -53,13 +54,17 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
 
     private final ZoneServices services;
     private final long heapBytes;
-    private final long standbyLimitBytes;
+
     private final ZoneMemory memory;
     private final Map<ZoneKey, Restart> restarts = new ConcurrentHashMap<>();
     private final Set<ZoneKey> loadingZones = new HashSet<>();
+
+    /** The zones that clients wait for, and that load or wait for their turn. */
+    private final Set<ZoneKey> urgentZones = new HashSet<>();
+
     private final RateLimiter warningLimiter = RateLimiter.create(0.1);
 
-    MemoryAdmission(ZoneServices services, long standbyLimitBytes) {
+    MemoryAdmission(ZoneServices services) {
         this.services = services;
         heapBytes = services.runtime().getMaxHeapBytes();
         memory = new ZoneMemory(
@@ -67,7 +72,6 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
                 services.partitionBytes(),
                 new HeapCorrection(services.runtime())::computeUncountedBytes,
                 services.runtime().getHeapGenerations());
-        this.standbyLimitBytes = standbyLimitBytes;
     }
 
     boolean isFull() {
@@ -86,11 +90,6 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
 
     long getUsedBytes() {
         return memory.getUsedBytes();
-    }
-
-    /** See {@link ZoneMemory#setStandbyBytes}. */
-    void setStandbyBytes(long byteCount) {
-        memory.setStandbyBytes(byteCount);
     }
 
     /** Returns the size of the partitions that a zone may load without filters. */
@@ -113,6 +112,7 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
                             Math.min(MAX_BACKOFF_NS, 2 * earlier.backoffNs())));
         }
         account.close();
+        endLoading(zone);
     }
 
     /** Returns why {@code zone} does not fit, or null if it does. */
@@ -138,12 +138,20 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
     }
 
     /**
-     * Returns whether {@code zone} may start, and if so charges {@code account} with what it is known to need. If it {@code isCold},
-     * {@link #endLoading} must follow.
+     * Returns whether {@code zone} may start to load, and if so charges {@code account} with what it is known to need, until {@link
+     * #endLoading}. A zone that is not urgent waits for all that are.
      */
-    synchronized boolean tryAdmitZone(ZoneKey zone, boolean isCold, ZoneMemory.Account account) {
+    synchronized boolean tryAdmitZone(ZoneKey zone, boolean isUrgent, ZoneMemory.Account account) {
+        if (isUrgent) {
+            urgentZones.add(zone);
+        } else {
+            urgentZones.remove(zone);
+            if (!urgentZones.isEmpty() || loadingZones.size() >= MAX_BACKGROUND_LOAD_COUNT) {
+                return false;
+            }
+        }
         long neededBytes = getNeededBytes(zone);
-        if (neededBytes > memory.computeLoadableBytes() || (isCold && !tryStartLoading(zone))) {
+        if (neededBytes > memory.computeLoadableBytes() || !tryStartLoading(zone)) {
             return false;
         }
         account.startLoading(neededBytes);
@@ -152,22 +160,7 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
 
     synchronized void endLoading(ZoneKey zone) {
         loadingZones.remove(zone);
-    }
-
-    /** The standby of a planned move is brief, so it is exempt from the limits of the others. */
-    @Override
-    public boolean admitsStandby(ZoneKey zone, long standbyBytes) {
-        if (services.views().get().getWarmingZones(services.nodeId()).stream()
-                .anyMatch(successor -> ZoneKeys.covers(zone, successor))) {
-            return !isFull();
-        }
-        boolean isAdmitted = standbyBytes < Math.min((double) standbyLimitBytes, MAX_STANDBY_HEAP_SHARE * heapBytes)
-                && memory.hasCapacity(standbyBytes);
-        if (!isAdmitted && standbyLimitBytes > 0) {
-            logRefusal("Zone %s gets no standby here, because standbys would take %d MB"
-                    .formatted(ZoneKeys.formatName(zone), standbyBytes >> 20));
-        }
-        return isAdmitted;
+        urgentZones.remove(zone);
     }
 
     private long getNeededBytes(ZoneKey zone) {

@@ -91,11 +91,6 @@ final class PartitionLinks {
                 this::reviewSources);
     }
 
-    /** Ends the half-open links. Call it repeatedly while cuts lag. */
-    void probeSilentLinks() {
-        links.values().forEach(link -> link.probeIfSilent(runtime.getMonotonicNs()));
-    }
-
     /** Returns those of {@code leaderIds} that are unreachable, and probes their links. Call it repeatedly while cuts lag. */
     List<Integer> probeNodes(List<Integer> leaderIds) {
         long nowNs = runtime.getMonotonicNs();

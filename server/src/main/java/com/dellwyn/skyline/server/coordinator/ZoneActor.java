@@ -31,7 +31,7 @@ final class ZoneActor {
     private final ZoneMeter meter;
     private final ZoneLifecycle.Shared shared;
     private final Executor executor = new SerialExecutor(this::executeSerialStep);
-    private final Executor sideExecutor = new SerialExecutor(this::executeOnPool);
+
     private final Timer tickTimer;
     private final Timer commandTimer;
     private final AtomicBoolean isTickQueued = new AtomicBoolean();
@@ -68,14 +68,10 @@ final class ZoneActor {
 
     /** Returns empty unless the zone is live and has queries. */
     Optional<Backlog> measureBacklog() {
-        return getState() == ZoneState.LIVE && getLoad().getQueryCount() > 0
+        return getState() == ZoneState.LIVE
+                        && getLoad().getQueryCount() + getLoad().getShadowCount() > 0
                 ? Optional.of(lifecycle.backlog.measureBacklog())
                 : Optional.empty();
-    }
-
-    /** See {@link ZoneLifecycle#isTooSlowToFollow}. */
-    boolean isTooSlowToFollow() {
-        return lifecycle.isTooSlowToFollow();
     }
 
     /** See {@link ZoneLifecycle#lacksMemory}. */
@@ -90,9 +86,6 @@ final class ZoneActor {
 
     /** Queues a tick, unless the zone is live and closed epochs have recently done so. */
     void onTimer() {
-        if (lifecycle.isAssemblerAside()) {
-            submit(sideExecutor, tickTimer, lifecycle::runSideTick);
-        }
         long periodNs =
                 services.runtime().getTickSchedule().getEpochTick().period().toNanos();
         if (getState() != ZoneState.LIVE
@@ -103,27 +96,27 @@ final class ZoneActor {
     }
 
     void openQuery(BoundedSender<ZoneFrames> sender, OpenQuery command) {
-        submit(executor, commandTimer, () -> lifecycle.queries.addCommand(sender, command));
+        submit(commandTimer, () -> lifecycle.queries.addCommand(sender, command));
         if (getState() == ZoneState.WAITING) {
             queueTick();
         }
     }
 
     void closeQuery(BoundedSender<ZoneFrames> sender, long queryKey, boolean isResumable) {
-        submit(executor, commandTimer, () -> lifecycle.queries.closeQuery(sender, queryKey, isResumable));
+        submit(commandTimer, () -> lifecycle.queries.closeQuery(sender, queryKey, isResumable));
     }
 
     void demoteQuery(BoundedSender<ZoneFrames> sender, long queryKey) {
-        submit(executor, commandTimer, () -> lifecycle.queries.demoteQuery(sender, queryKey));
+        submit(commandTimer, () -> lifecycle.queries.demoteQuery(sender, queryKey));
     }
 
     /** See {@link ZoneQueries#addExplanation}. */
     void explainRecord(ExplainRecordRequest request, CompletableFuture<ExplainResponse> result) {
-        submit(executor, commandTimer, () -> lifecycle.queries.addExplanation(request, result));
+        submit(commandTimer, () -> lifecycle.queries.addExplanation(request, result));
     }
 
     void stop() {
-        executor.execute(() -> lifecycle.stop(hasFailed));
+        executor.execute(() -> lifecycle.stop());
     }
 
     /** The queued tasks of a lifecycle end with it. */
@@ -138,8 +131,7 @@ final class ZoneActor {
                 key,
                 shared,
                 new ZoneLifecycle.Threads(
-                        task -> submit(executor, commandTimer, guard.apply(task)),
-                        task -> submit(sideExecutor, tickTimer, guard.apply(task)),
+                        task -> submit(commandTimer, guard.apply(task)),
                         new PoolParallelism(this::executeOnPool, services.runtime()::getMonotonicNs),
                         this::queueTick));
     }
@@ -156,7 +148,7 @@ final class ZoneActor {
             restartCount.incrementAndGet();
             ZoneLifecycle stopped = lifecycle;
             lifecycle = createLifecycle();
-            stopped.stop(false);
+            stopped.stop();
             stopped.queries.transferClients(lifecycle.queries);
             return false;
         }
@@ -165,7 +157,7 @@ final class ZoneActor {
     private void queueTick() {
         if (isTickQueued.compareAndSet(false, true)) {
             tickRequestNs = services.runtime().getMonotonicNs();
-            submit(executor, tickTimer, this::runTick);
+            submit(tickTimer, this::runTick);
         }
     }
 
@@ -202,8 +194,8 @@ final class ZoneActor {
                 .execute(getState() == ZoneState.LIVE ? () -> meter.runMetered(task) : task);
     }
 
-    private void submit(Executor serialExecutor, Timer timer, Runnable task) {
-        serialExecutor.execute(() -> timer.record(
+    private void submit(Timer timer, Runnable task) {
+        executor.execute(() -> timer.record(
                 ZoneMeter.measureCpuNs(services.runtime(), () -> runUnlessEnded(task)), TimeUnit.NANOSECONDS));
     }
 

@@ -48,7 +48,6 @@ final class ZoneMemory {
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong detailBytes = new AtomicLong();
     private final Set<Account> accounts = ConcurrentHashMap.newKeySet();
-    private volatile long standbyBytes;
 
     /** Creates the accounts of a node without partitions. */
     ZoneMemory(long heapBytes) {
@@ -79,11 +78,6 @@ final class ZoneMemory {
         return usedBytes.get();
     }
 
-    /** Standbys are discarded as the zones grow, but not at once, so they count against the transient limit. */
-    void setStandbyBytes(long byteCount) {
-        standbyBytes = byteCount;
-    }
-
     /** Returns whether the node is not full with {@code byteCount} more bytes. */
     boolean hasCapacity(long byteCount) {
         return getUsedBytes() + byteCount < computeLimitBytes(HeapLimits.FULL_SHARE);
@@ -107,7 +101,7 @@ final class ZoneMemory {
     }
 
     private boolean exceedsTransientLimit(long totalBytes) {
-        return totalBytes + standbyBytes + partitionBytes.getAsLong() > HeapLimits.MAX_TRANSIENT_SHARE * heapBytes;
+        return totalBytes + partitionBytes.getAsLong() > HeapLimits.MAX_TRANSIENT_SHARE * heapBytes;
     }
 
     Account openAccount() {
@@ -122,7 +116,7 @@ final class ZoneMemory {
 
         private volatile Usage usage = Usage.NONE;
         private volatile boolean isLoading;
-        private volatile Runnable standbyReleaser = () -> {};
+        ;
 
         /** This account's part of {@code usedBytes}: the usage with its reservation, and at least {@code expectedBytes}. */
         private volatile long chargedBytes;
@@ -139,25 +133,11 @@ final class ZoneMemory {
         /** What the batches would have taken with the first one that did not fit, or 0. */
         private volatile long refusedQueueBytes;
 
-        /**
-         * {@code releaser} runs before the zone would fail at the transient limit or for lack of contiguous memory, on any thread.
-         * It must not block, and calls {@link #setStandbyBytes} after it has discarded standbys.
-         */
-        void setStandbyReleaser(Runnable releaser) {
-            standbyReleaser = releaser;
-        }
-
         /** Charges at least {@code byteCount} bytes, under the limit for loading zones, until {@link #finishLoading}. */
         void startLoading(long byteCount) {
             isLoading = true;
             expectedBytes = byteCount;
             chargeBytes(0);
-        }
-
-        /** Like {@link #reserveBytes} for a zone without usage, but the reservation lasts until {@link #finishLoading}. */
-        void reserveLoadingBytes(long byteCount) {
-            reserveBytes(byteCount);
-            expectedBytes = Math.max(expectedBytes, byteCount);
         }
 
         /**
@@ -172,7 +152,7 @@ final class ZoneMemory {
                 return true;
             }
             if (queuedBytes + byteCount > MAX_EXEMPT_QUEUE_HEAP_SHARE * heapBytes
-                    && !tryFitTransientLimit(getUsedBytes() + byteCount)) {
+                    && exceedsTransientLimit(getUsedBytes() + byteCount)) {
                 refuseBatches(byteCount);
                 return false;
             }
@@ -243,7 +223,7 @@ final class ZoneMemory {
         public void reserveArray(long arrayBytes, long otherBytes) {
             reserveBytes(arrayBytes + otherBytes);
             long zoneBytes = getUsedBytes() - chargedBytes + usage.getTotalBytes() + otherBytes;
-            if (arrayBytes > MAX_EXEMPT_GROWTH_HEAP_SHARE * heapBytes && !tryFitArray(arrayBytes, zoneBytes)) {
+            if (arrayBytes > MAX_EXEMPT_GROWTH_HEAP_SHARE * heapBytes && !canAllocateArray(arrayBytes, zoneBytes)) {
                 LimitExceededException failure = createFailure(
                         zoneBytes + arrayBytes,
                         "has no contiguous memory for an array of %d MB".formatted(arrayBytes >> 20));
@@ -260,10 +240,19 @@ final class ZoneMemory {
             tickStartBytes = usage.getTotalBytes();
         }
 
+        /** Returns the share of its limit that the state of the queries takes. */
+        double computeQueryShare() {
+            return (double) usage.queryBytes() / computeMaxQueryBytes();
+        }
+
+        private double computeMaxQueryBytes() {
+            return heapBytes * (hasCapacity(0) ? MAX_QUERY_HEAP_SHARE : MAX_QUERY_HEAP_SHARE_IF_FULL);
+        }
+
         /** Returns why the zone opens no further query, or null if it does. */
         @Nullable
         String findRefusal() {
-            double maxBytes = heapBytes * (hasCapacity(0) ? MAX_QUERY_HEAP_SHARE : MAX_QUERY_HEAP_SHARE_IF_FULL);
+            double maxBytes = computeMaxQueryBytes();
             return usage.queryBytes() < maxBytes
                     ? null
                     : "the queries in the area of this pickup take %d MB of memory, but its limit is %d MB; retry later"
@@ -305,32 +294,13 @@ final class ZoneMemory {
 
         private void requireWithinTransientLimit(long totalBytes) {
             if (chargedBytes - tickStartBytes > MAX_EXEMPT_GROWTH_HEAP_SHARE * heapBytes
-                    && !tryFitTransientLimit(totalBytes)) {
+                    && exceedsTransientLimit(totalBytes)) {
                 throw createFailure(totalBytes, "grows");
             }
         }
 
-        /** Returns whether {@code totalBytes} is within the transient limit, if necessary after the release of standbys. */
-        private boolean tryFitTransientLimit(long totalBytes) {
-            if (!exceedsTransientLimit(totalBytes)) {
-                return true;
-            }
-            standbyReleaser.run();
-            return !exceedsTransientLimit(totalBytes);
-        }
-
-        /** The same for an array of {@code arrayBytes}. A second check can cost a full collection, so it needs freed memory. */
-        private boolean tryFitArray(long arrayBytes, long zoneBytes) {
-            long initialStandbyBytes = standbyBytes;
-            if (canAllocateArray(arrayBytes, zoneBytes)) {
-                return true;
-            }
-            standbyReleaser.run();
-            return standbyBytes < initialStandbyBytes && canAllocateArray(arrayBytes, zoneBytes);
-        }
-
         private boolean canAllocateArray(long arrayBytes, long zoneBytes) {
-            return generations.canAllocateArray(arrayBytes, zoneBytes + standbyBytes + partitionBytes.getAsLong());
+            return generations.canAllocateArray(arrayBytes, zoneBytes + partitionBytes.getAsLong());
         }
 
         private void requireWithinLimit(long totalBytes, double heapShare, String predicate) {
@@ -343,10 +313,9 @@ final class ZoneMemory {
             restartBytes =
                     isLoading ? Math.max(chargedBytes, usage.getTotalBytes() + refusedQueueBytes) : usage.truckBytes();
             return new LimitExceededException(
-                    "the zones need %d MB, the standbys %d MB and the partitions %d MB of a heap of %d MB, and this zone %s: %s"
+                    "the zones need %d MB and the partitions %d MB of a heap of %d MB, and this zone %s: %s"
                             .formatted(
                                     totalBytes >> 20,
-                                    standbyBytes >> 20,
                                     partitionBytes.getAsLong() >> 20,
                                     heapBytes >> 20,
                                     predicate,

@@ -18,11 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -61,18 +59,13 @@ final class ZoneQueries {
     private boolean areExplanationsQueued;
 
     /** {@code executor} queues a task behind the zone's other tasks. */
-    ZoneQueries(
-            Zone zone,
-            ZoneMemory.Account memory,
-            Executor executor,
-            NodeRuntime runtime,
-            AnswerHistory.SpecListener specListener) {
+    ZoneQueries(Zone zone, ZoneMemory.Account memory, Executor executor, NodeRuntime runtime) {
         this.zone = zone;
         this.executor = executor;
         this.runtime = runtime;
         this.memory = memory;
         details = memory.details;
-        history = new AnswerHistory(zone::closeQuery, runtime::getMonotonicNs, specListener, details);
+        history = new AnswerHistory(zone::closeQuery, runtime::getMonotonicNs, details);
         budget = new QueryBudget(zone::estimateExtraCores, memory);
         header = ZoneFrame.newBuilder()
                 .setZoneInstance(runtime.getRandom().nextLong(1, Long.MAX_VALUE))
@@ -102,22 +95,6 @@ final class ZoneQueries {
     /** Returns whether a query, a shadow or an explanation is open or waits. */
     boolean hasClients() {
         return !gateways.isEmpty() || !explanations.isEmpty();
-    }
-
-    /** Returns the cuts from which the waiting openings resume. */
-    Set<List<Long>> listHeldCuts() {
-        return gateways.values().stream()
-                .flatMap(GatewayQueries::streamHeldCuts)
-                .collect(Collectors.toSet());
-    }
-
-    /**
-     * Makes {@code specs} the detached queries from the published cut on, so that the clients of another coordinator can
-     * resume from that cut or a later one. The zone must be consistent.
-     */
-    void restoreQueries(Set<QuerySpec> specs) {
-        zone.resumeQueries(history.replaceDetached(specs));
-        finishEncoding();
     }
 
     /** Opens or moves a query, at the first cut that reaches the command's min_cut. */

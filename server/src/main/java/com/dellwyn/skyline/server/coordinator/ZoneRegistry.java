@@ -4,8 +4,6 @@ import com.dellwyn.skyline.engine.model.NearbyTrucks;
 import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
-import com.dellwyn.skyline.server.coordinator.log.CheckpointPacer;
-import com.dellwyn.skyline.server.coordinator.log.StandbyRegistry;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import java.util.LinkedHashMap;
@@ -49,16 +47,9 @@ final class ZoneRegistry {
         }
     }
 
-    ZoneRegistry(ZoneServices services, PartitionLinks links, long standbyLimitBytes) {
+    ZoneRegistry(ZoneServices services, PartitionLinks links) {
         this.services = services;
-        MemoryAdmission admission = new MemoryAdmission(services, standbyLimitBytes);
-        StandbyRegistry standbys = new StandbyRegistry(services.runtime(), admission);
-        shared = new ZoneLifecycle.Shared(
-                services, links, standbys, admission, new CheckpointPacer(services.runtime()), new AtomicInteger());
-    }
-
-    StandbyRegistry getStandbys() {
-        return shared.standbys();
+        shared = new ZoneLifecycle.Shared(services, links, new MemoryAdmission(services), new AtomicInteger());
     }
 
     long getUsedBytes() {
@@ -99,13 +90,12 @@ final class ZoneRegistry {
     }
 
     /**
-     * Starts the zones of {@code keys}, and returns whether all are live and keep up. A zone that a fallback serves is left
-     * to its returning queries, and one without memory to its first query.
+     * Starts the zones of {@code keys}, and returns whether all are live and keep up. A zone without memory is left to its first query.
      */
     synchronized boolean tryLoadZones(List<ZoneKey> keys) {
         boolean areLoaded = true;
         for (ZoneKey key : keys) {
-            if (!shared.standbys().isServedElsewhere(key) && shared.admission().admitsIdleZone(key)) {
+            if (shared.admission().admitsIdleZone(key)) {
                 ZoneActor actor = acquireZone(key);
                 releaseZone(actor);
                 ZoneLoad load = actor.getLoad();
@@ -117,7 +107,6 @@ final class ZoneRegistry {
 
     /** Starts the zones that control is warming, and stops those that failed or are no longer needed. */
     synchronized void reconcile(ClusterView view) {
-        shared.admission().setStandbyBytes(shared.standbys().estimateBytes());
         view.getWarmingZones(services.nodeId()).forEach(key -> releaseZone(acquireZone(key)));
         if (isShortOfMemory(view)) {
             evictIdleZones();
@@ -127,7 +116,7 @@ final class ZoneRegistry {
             String selector = entry.actor.getKey().getSelector();
             boolean isEvictable =
                     entry.actor.lacksMemory() || !(selector.isEmpty() || warmSelectors.contains(selector));
-            if (entry.actor.hasFailed() || isSuperseded(entry, view) || isExpired(entry, view, isEvictable)) {
+            if (entry.actor.hasFailed() || isExpired(entry, view, isEvictable)) {
                 stopZone(entry);
             }
         }
@@ -163,19 +152,6 @@ final class ZoneRegistry {
         idleEntries
                 .subList(0, Math.ceilDiv(idleEntries.size(), EVICTION_DIVISOR))
                 .forEach(this::stopZone);
-    }
-
-    /**
-     * After a pause or a partition, a zone's queries are at a fallback, whose cuts differ. They can return without a reset
-     * only to a zone that starts again from the fallback's log.
-     */
-    private boolean isSuperseded(Entry entry, ClusterView view) {
-        ZoneKey key = entry.actor.getKey();
-        return entry.userCount == 0
-                && entry.actor.getState() == ZoneState.LIVE
-                && !entry.actor.isTooSlowToFollow()
-                && !view.getWarmingZones(services.nodeId()).contains(key)
-                && shared.standbys().isServedElsewhere(key);
     }
 
     /** Returns the most recently used selectors of the idle zones that have trucks. */

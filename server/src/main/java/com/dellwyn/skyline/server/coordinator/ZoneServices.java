@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * @param zonePool runs the zones that clients wait for
  * @param loadingPool runs the zones that load from the partitions, or prepare a planned move
  * @param coldStartPool runs the serial steps of the loads that clients wait for while the node has no live zone
- * @param partitionBytes returns the heap that the node needs for everything but zones and standbys
+ * @param partitionBytes returns the heap that the node needs for everything but zones
  */
 public record ZoneServices(
         int nodeId,

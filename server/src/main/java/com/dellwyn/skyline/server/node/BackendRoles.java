@@ -14,7 +14,6 @@ import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.partition.PartitionRole;
 import com.dellwyn.skyline.server.partition.handoff.RowLifetimes;
 import com.dellwyn.skyline.server.proto.ClockReport;
-import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ReplicaMemory;
 import com.dellwyn.skyline.server.proto.ZoneKey;
@@ -97,19 +96,16 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         services.addAll(candidateRole.getServices());
         services.addAll(partitionRole.getServices());
         if (config.hasRole(Roles.COORDINATOR)) {
-            NodeSettings settings = config.getSettings();
-            coordinatorRole = resources.addResource(new CoordinatorRole(
-                    new ZoneServices(
-                            nodeId,
-                            runtime,
-                            channels,
-                            views,
-                            pools.getZonePool(),
-                            pools.getLoadingPool(),
-                            pools.getColdStartPool(),
-                            () -> countReplicaBytes() + candidateRole.getUsedBytes(),
-                            registry),
-                    settings.getStandbyZones() ? (long) settings.getStandbyLimitMb() << 20 : 0));
+            coordinatorRole = resources.addResource(new CoordinatorRole(new ZoneServices(
+                    nodeId,
+                    runtime,
+                    channels,
+                    views,
+                    pools.getZonePool(),
+                    pools.getLoadingPool(),
+                    pools.getColdStartPool(),
+                    () -> countReplicaBytes() + candidateRole.getUsedBytes(),
+                    registry)));
             services.addAll(coordinatorRole.getServices());
         } else {
             coordinatorRole = null;

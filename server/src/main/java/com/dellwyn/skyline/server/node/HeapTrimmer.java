@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.node;
 
-import com.dellwyn.skyline.server.runtime.HeapReserve;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
@@ -21,10 +20,6 @@ final class HeapTrimmer {
         COLLECT,
         SHRINK
     }
-
-    /** Without the reserve a node needs less memory, and may fail over more slowly; see journal/zone-log.md. */
-    private static final boolean KEEPS_RESERVE =
-            Boolean.parseBoolean(System.getProperty("skyline.heapReserve", "true"));
 
     private static final Duration INTERVAL = Duration.ofSeconds(2);
     private static final long MIN_GROWTH_BYTES = 128 << 20;
@@ -115,10 +110,6 @@ final class HeapTrimmer {
     }
 
     private void trimHeap(MemoryPoolMXBean oldGeneration, HotSpotDiagnosticMXBean flags) {
-        if (KEEPS_RESERVE
-                && !HeapReserve.INSTANCE.resize(oldGeneration.getUsage().getUsed())) {
-            return;
-        }
         Action action = selectAction(
                 oldGeneration.getUsage().getUsed(), Runtime.getRuntime().totalMemory());
         if (action != Action.NONE) {

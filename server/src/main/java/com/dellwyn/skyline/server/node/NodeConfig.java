@@ -26,7 +26,6 @@ public final class NodeConfig {
     public static final int MAX_PARTITION_COUNT = 4096;
     public static final int MAX_NODE_COUNT = 10_000;
 
-    private static final int MAX_STANDBY_LIMIT_MB = 1_000_000;
     private static final int MAX_NODE_ID = 999_999;
     private static final Pattern CLUSTER_NAME = Pattern.compile("[A-Za-z0-9._-]{1,64}");
 
@@ -44,9 +43,7 @@ public final class NodeConfig {
             .setPeerAddress("127.0.0.1:7401")
             .setPartitionCount(40)
             .setNodesPerMachine(1)
-            .setStandbyZones(true)
             .setIdleTimeoutSeconds((int) GatewayOptions.DEFAULT_IDLE_TIMEOUT.toSeconds())
-            .setStandbyLimitMb(MAX_STANDBY_LIMIT_MB)
             .setPolicy(ControlPolicy.newBuilder()
                     .setZoneReplicas(2)
                     .setZoneUtilizationLimit(0.85)
@@ -225,7 +222,6 @@ public final class NodeConfig {
         requireRange("partition_count", settings.getPartitionCount(), 1, MAX_PARTITION_COUNT);
         requireRange("initial_node_count", settings.getInitialNodeCount(), 1, MAX_NODE_COUNT);
         requireRange("nodes_per_machine", settings.getNodesPerMachine(), 1, 1000);
-        requireRange("standby_limit_mb", settings.getStandbyLimitMb(), 0, MAX_STANDBY_LIMIT_MB);
         requireRange("idle_timeout_seconds", settings.getIdleTimeoutSeconds(), 1, 86_400);
         requireRange("shutdown_delay_seconds", settings.getShutdownDelaySeconds(), 0, 600);
         if (settings.hasHeapMb()) {

@@ -2,7 +2,6 @@ package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.control.ClusterMismatchException;
 import com.dellwyn.skyline.server.proto.NodeSettings;
-import com.dellwyn.skyline.server.runtime.CompilerThrottle;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.NameResolution;
 import com.google.common.base.Throwables;
@@ -52,7 +51,6 @@ public final class NodeMain {
         Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
         Signals.installHandlers();
         CpuFeatures.warnIfSlow();
-        CompilerThrottle.INSTANCE.startIfSupported();
         node.run();
     }
 

@@ -28,7 +28,7 @@ final class NodeMetrics implements AutoCloseable {
     NodeMetrics() {
         registry.config().meterFilter(new MeterDescriptions());
         // An alert on the increase of a counter misses the first event unless the counter exists before it.
-        List.of("skyline.candidate.restarts", "skyline.refetches", "skyline.zone.events", "skyline.zone.takeovers")
+        List.of("skyline.candidate.restarts", "skyline.refetches", "skyline.zone.events")
                 .forEach(registry::counter);
         FunctionCounter.builder("skyline.process.cpu.seconds", system, bean -> bean.getProcessCpuTime() / 1e9)
                 .register(registry);

@@ -8,7 +8,7 @@ public final class HeapLimits {
     /** Pruners for selectors get certificates up to this share. */
     public static final double SECONDARY_PRUNER_SHARE = 0.65;
 
-    /** From this share on, no standby fits, and idle zones make room for loading ones. */
+    /** From this share on, idle zones make room for loading ones. */
     public static final double FULL_SHARE = 0.75;
 
     /** Above this share, secondary pruners release their certificates. */

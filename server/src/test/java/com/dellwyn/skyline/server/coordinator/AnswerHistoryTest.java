@@ -57,7 +57,6 @@ final class AnswerHistoryTest {
         history = new AnswerHistory(
                 query -> assertThat(evaluated.remove(query)).isNotNull(),
                 () -> nowNs,
-                (_, _) -> {},
                 new ZoneMemory(Long.MAX_VALUE).openAccount().details);
         history.addCut(new long[] {sequence});
     }
@@ -140,11 +139,13 @@ final class AnswerHistoryTest {
 
         for (int cut = 0; cut < digestsByCut.size(); cut++) {
             for (int digest = 7; digest <= 9; digest++) {
-                AnswerHistory.Resumption resumption = history.resumeQuery(ResumePoint.newBuilder()
-                        .setSpec(spec)
-                        .addCut(cut)
-                        .setWindowDigest(digest)
-                        .build());
+                AnswerHistory.Resumption resumption = history.resumeQuery(
+                        ResumePoint.newBuilder()
+                                .setSpec(spec)
+                                .addCut(cut)
+                                .setWindowDigest(digest)
+                                .build(),
+                        null);
                 assertThat(resumption != null)
                         .as("digest %d at cut %d", digest, cut)
                         .isEqualTo(digest == digestsByCut.get(cut));
@@ -163,7 +164,7 @@ final class AnswerHistoryTest {
         openQuery(spec);
         for (int scannedDigest = 0; scannedDigest < 2; scannedDigest++) {
             AnswerHistory.Resumption resumption = history.resumeQuery(
-                    ResumePoint.newBuilder().setSpec(spec).addCut(0).build());
+                    ResumePoint.newBuilder().setSpec(spec).addCut(0).build(), null);
             FrameBuilder frame = new FrameBuilder();
             DeltaBuffer buffer = resumption.served().buffer;
             buffer.attachOutput(frame, OpenQuery.getDefaultInstance(), resumption.missedChanges());
@@ -206,7 +207,7 @@ final class AnswerHistoryTest {
     /** Checks the changes of a resumption against the model. */
     private ServedQuery tryResume(QuerySpec spec, long heldSequence) {
         AnswerHistory.Resumption resumption = history.resumeQuery(
-                ResumePoint.newBuilder().setSpec(spec).addCut(heldSequence).build());
+                ResumePoint.newBuilder().setSpec(spec).addCut(heldSequence).build(), null);
         if (resumption == null) {
             return null;
         }

@@ -87,8 +87,8 @@ final class DetailBudgetTest {
 
     private ZoneQueries createQueries(long heapBytes) {
         call.extendWindow(Integer.MAX_VALUE);
-        ZoneQueries queries = new ZoneQueries(
-                zone, new ZoneMemory(heapBytes).openAccount(), _ -> {}, SystemRuntime.INSTANCE, (_, _) -> {});
+        ZoneQueries queries =
+                new ZoneQueries(zone, new ZoneMemory(heapBytes).openAccount(), _ -> {}, SystemRuntime.INSTANCE);
         ZoneTable table = new ZoneTable(TRUCK_COUNT);
         table.applyEntry(createEntry(1));
         zone.applyTable(table);

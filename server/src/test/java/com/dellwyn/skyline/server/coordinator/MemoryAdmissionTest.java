@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
@@ -20,22 +21,18 @@ final class MemoryAdmissionTest {
             SimulatedProcess process = new SimulatedProcess(simulation, 1);
             process.setMaxHeapBytes(HEAP_BYTES);
             AtomicLong partitionBytes = new AtomicLong();
-            MemoryAdmission admission = new MemoryAdmission(
-                    new ZoneServices(
-                            1,
-                            process,
-                            (_, _) -> {
-                                throw new UnsupportedOperationException();
-                            },
-                            () -> {
-                                throw new UnsupportedOperationException();
-                            },
-                            Runnable::run,
-                            Runnable::run,
-                            Runnable::run,
-                            partitionBytes::get,
-                            new SimpleMeterRegistry()),
-                    0);
+            MemoryAdmission admission = new MemoryAdmission(new ZoneServices(
+                    1,
+                    process,
+                    (_, _) -> {
+                        throw new UnsupportedOperationException();
+                    },
+                    () -> StateView.createEmpty(1),
+                    Runnable::run,
+                    Runnable::run,
+                    Runnable::run,
+                    partitionBytes::get,
+                    new SimpleMeterRegistry()));
             ZoneKey zone = ZoneKey.getDefaultInstance();
             int attemptCount = 0;
             for (int tick = 0; tick < 600; tick++) {

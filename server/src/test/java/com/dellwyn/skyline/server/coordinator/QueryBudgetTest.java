@@ -50,8 +50,7 @@ class QueryBudgetTest {
     void relocationOfAnAdmittedQueryIsNotRefusedPastTheLimit() {
         budget.chargeQuery(first, OVERSIZED);
         var call = new WindowedCall<ZoneFrames>();
-        var history =
-                new AnswerHistory(_ -> {}, () -> 0, (_, _) -> {}, new ZoneMemory(Long.MAX_VALUE).openAccount().details);
+        var history = new AnswerHistory(_ -> {}, () -> 0, new ZoneMemory(Long.MAX_VALUE).openAccount().details);
         history.addCut(new long[] {0});
         var queries = new GatewayQueries(history, budget, new BoundedSender<>(call, new BacklogBudget(Long.MAX_VALUE)));
         OpenQuery.Builder command =

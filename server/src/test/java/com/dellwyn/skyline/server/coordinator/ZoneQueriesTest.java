@@ -48,7 +48,7 @@ class ZoneQueriesTest {
     private final Zone zone = createZone();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final ZoneMemory.Account memory = new ZoneMemory(1 << 30).openAccount();
-    private final ZoneQueries queries = new ZoneQueries(zone, memory, tasks::add, SystemRuntime.INSTANCE, (_, _) -> {});
+    private final ZoneQueries queries = new ZoneQueries(zone, memory, tasks::add, SystemRuntime.INSTANCE);
 
     private final WindowedCall<ZoneFrames> call = new WindowedCall<>();
     private final BoundedSender<ZoneFrames> sender = new BoundedSender<>(call, new BacklogBudget(Long.MAX_VALUE));
@@ -187,29 +187,29 @@ class ZoneQueriesTest {
     }
 
     @Test
-    void defersARelocationUntilItHasLoggedTheQuery() {
+    void promotesAndDemotesAShadowWithoutAnotherQuery() {
         call.extendWindow(Integer.MAX_VALUE);
         queries.publishCut(zone.advanceCut().cut());
         queries.runCommands(Long.MAX_VALUE);
         call.messages.clear();
-        spec.setThreshold(0.25);
+        OpenQuery.Builder command =
+                OpenQuery.newBuilder().setQueryKey(QUERY_COUNT).setSpec(spec.setThreshold(0.25));
 
-        for (int key = QUERY_COUNT; key < QUERY_COUNT + 2; key++) {
-            queries.addCommand(
-                    sender,
-                    OpenQuery.newBuilder()
-                            .setQueryKey(key)
-                            .setSpec(spec)
-                            .setHeld(ResumePoint.newBuilder().setSpec(spec).addCut(0))
-                            .setRequiresResume(true)
-                            .build());
+        queries.addCommand(sender, command.setIsShadow(true).build());
+        tasks.remove().run();
+        assertThat(List.of(queries.getQueryCount(), queries.getShadowCount())).containsExactly(QUERY_COUNT, 1);
+        command.clearIsShadow().setHeld(ResumePoint.newBuilder().setSpec(spec).addCut(0));
+        for (int count = 0; count < 2; count++) {
+            queries.addCommand(sender, command.build());
             tasks.remove().run();
+            assertThat(queries.getShadowCount()).isZero();
+            queries.demoteQuery(sender, QUERY_COUNT);
         }
 
         assertThat(call.messages)
                 .extracting(message -> message.getFrames(0).getDeltas(0))
-                .extracting(QueryDelta::getDeferred, QueryDelta::getResumed, QueryDelta::getReset)
-                .containsExactly(tuple(true, false, false), tuple(false, true, false));
+                .extracting(QueryDelta::getShadowed, QueryDelta::getResumed, QueryDelta::getReset)
+                .containsExactly(tuple(true, false, false), tuple(false, true, false), tuple(false, true, false));
         assertThat(zone.getQueryCount()).isEqualTo(QUERY_COUNT + 1);
     }
 

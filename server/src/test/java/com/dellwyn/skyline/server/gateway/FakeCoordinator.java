@@ -4,7 +4,6 @@ import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
-import com.dellwyn.skyline.server.proto.NodeIds;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
@@ -35,7 +34,7 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
     final AtomicInteger detachedCount = new AtomicInteger();
     volatile boolean canResume;
     volatile boolean isSilent;
-    volatile List<Integer> unreachableNodeIds = List.of();
+
     volatile Predicate<ZoneKey> coldZones = _ -> false;
 
     /** How many sequences this coordinator stays behind the fleet. */
@@ -53,8 +52,20 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
         this.fleet = fleet;
     }
 
-    synchronized int getQueryCount() {
-        return streams.stream().mapToInt(stream -> stream.queries.size()).sum();
+    /** Returns the number of open or waiting queries that are no shadows. */
+    int getQueryCount() {
+        return countQueries(false);
+    }
+
+    int getShadowCount() {
+        return countQueries(true);
+    }
+
+    private synchronized int countQueries(boolean areShadows) {
+        return (int) streams.stream()
+                .flatMap(stream -> stream.queries.values().stream())
+                .filter(query -> query.request.getIsShadow() == areShadows)
+                .count();
     }
 
     synchronized void failStreams() {
@@ -98,6 +109,7 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
     private static final class ServedQuery {
         OpenQuery request;
         boolean isDropped;
+        boolean isShadowed;
         int answeredRevision;
         long answeredSequence;
         Map<String, Double> answer = Map.of();
@@ -116,15 +128,6 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
         public void onNext(QueryCommands commands) {
             synchronized (FakeCoordinator.this) {
                 commands.getCommandsList().forEach(this::applyCommand);
-                if (commands.hasReachableLeaders() && !isSilent && streams.contains(this)) {
-                    NodeIds.Builder unreachable = NodeIds.newBuilder();
-                    commands.getReachableLeaders().getNodeIdsList().stream()
-                            .filter(unreachableNodeIds::contains)
-                            .forEach(unreachable::addNodeIds);
-                    responses.onNext(ZoneFrames.newBuilder()
-                            .setUnreachableLeaders(unreachable)
-                            .build());
-                }
             }
         }
 
@@ -141,6 +144,17 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
         }
 
         private void applyCommand(QueryCommand command) {
+            if (command.hasDemoteQueryKey()) {
+                ServedQuery query = queries.get(command.getDemoteQueryKey());
+                if (query.answeredRevision != query.request.getRevision()) {
+                    violations.add("demoted a query with an unanswered command: " + query.request);
+                }
+                query.request = query.request.toBuilder().setIsShadow(true).build();
+                query.answeredRevision = 0;
+                query.answer = Map.of();
+                query.isShadowed = true;
+                return;
+            }
             if (!command.hasOpen()) {
                 long key = command.hasDetachQueryKey() ? command.getDetachQueryKey() : command.getCloseQueryKey();
                 detachedCount.addAndGet(command.hasDetachQueryKey() ? 1 : 0);
@@ -177,6 +191,11 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
                                 .addAllCut(List.of(sequence, FakeFleet.IDLE_SEQUENCE)));
                 if (query.isDropped) {
                     frame.addDeltas(QueryDelta.newBuilder().setQueryKey(key).setDropped(true));
+                } else if (open.getIsShadow()) {
+                    if (!query.isShadowed) {
+                        query.isShadowed = true;
+                        frame.addDeltas(QueryDelta.newBuilder().setQueryKey(key).setShadowed(true));
+                    }
                 } else if (open.getSpec().getLatE7() == refusedLatE7) {
                     frame.addDeltas(QueryDelta.newBuilder().setQueryKey(key).setRefusal("threshold is too low"));
                 } else if (query.answeredRevision != open.getRevision() || query.answeredSequence != sequence) {
@@ -194,8 +213,12 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
             boolean isResumed = canResume && query.answeredRevision == 0 && query.request.hasHeld();
             if (isResumed) {
                 ResumePoint held = query.request.getHeld();
-                query.answer =
-                        fleet.computeAnswer(held.getCut(0), held.getSpec().getLatE7());
+                query.answer = new HashMap<>(
+                        fleet.computeAnswer(held.getCut(0), held.getSpec().getLatE7()));
+                PackedChanges.decodeMembers(
+                        held.getLaterChanges(),
+                        query.answer::remove,
+                        member -> query.answer.put(member.getTruckId(), member.getProbability()));
             }
             PackedChanges changes = new PackedChanges();
             for (String truckId : query.answer.keySet()) {

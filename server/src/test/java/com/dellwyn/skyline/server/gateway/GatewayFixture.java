@@ -50,9 +50,18 @@ final class GatewayFixture implements AutoCloseable {
     static final String HOST = "127.0.0.1";
 
     /** Splits each cube face at v = {@code splitV}. On face 0, v is about 0 at latitude 39. */
-    record View(long version, double splitV, List<Integer> nodeIds, int partitionCount) implements ClusterView {
+    record View(long version, double splitV, List<Integer> nodeIds, int partitionCount, int evaluatorCount)
+            implements ClusterView {
         View(long version, double splitV, List<Integer> nodeIds) {
             this(version, splitV, nodeIds, 2);
+        }
+
+        View(long version, double splitV, List<Integer> nodeIds, int partitionCount) {
+            this(version, splitV, nodeIds, partitionCount, 1);
+        }
+
+        View withTwoEvaluators() {
+            return new View(version, splitV, nodeIds, partitionCount, 2);
         }
 
         @Override
@@ -94,6 +103,7 @@ final class GatewayFixture implements AutoCloseable {
                             .setTile(Messages.toBounds(tile))
                             .setSelector(equipment)
                             .build(),
+                    nodeIds.subList(0, Math.min(evaluatorCount, nodeIds.size())),
                     nodeIds);
         }
 

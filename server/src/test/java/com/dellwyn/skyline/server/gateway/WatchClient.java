@@ -278,7 +278,9 @@ final class WatchClient {
             held.listingCount++;
         }
         held.lastFreshSequence = isStale ? held.lastFreshSequence : sequence;
-        assertThat(resumeToken.isEmpty()).isEqualTo(revision == held.revision);
+        // Within a revision, only a change of the evaluator brings a token.
+        assertThat(resumeToken)
+                .isNotEqualTo(revision == held.revision && !held.resumeToken.isEmpty() ? held.resumeToken : "");
         held.resumeToken = resumeToken.isEmpty() ? held.resumeToken : resumeToken;
         held.errorCountAtRevision = revision == held.revision ? held.errorCountAtRevision : errors.size();
         held.isStale = isStale;

@@ -52,7 +52,7 @@ class WatchFaultTest {
 
         preferred.coldZones = _ -> true;
         preferred.isSilent = false;
-        waitUntilAsserted(() -> assertThat(preferred.getQueryCount()).isEqualTo(1));
+        waitUntilAsserted(() -> assertThat(preferred.getShadowCount()).isEqualTo(1));
         fleet.commitChanges(Map.of("C", 1.0));
         client.waitUntilCurrent();
 
@@ -63,32 +63,12 @@ class WatchFaultTest {
     }
 
     @Test
-    void leavesACoordinatorThatIsCutOffFromPartitionsAndReturnsAfterwards() {
-        WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
-        client.subscribe("q", 45);
-        client.waitUntilCurrent();
-
-        preferred.lagSequenceCount = 1;
-        preferred.unreachableNodeIds = List.of(FakeFleet.LEADER_NODE_ID);
-        fleet.commitChanges(Map.of("A", 1.0));
-        client.waitUntilCurrent();
-        assertThat(fallback.getQueryCount()).isEqualTo(1);
-
-        preferred.lagSequenceCount = 0;
-        preferred.unreachableNodeIds = List.of();
-        waitUntilAsserted(() -> assertThat(fallback.getQueryCount()).isZero());
-        fleet.commitChanges(Map.of("B", 1.0));
-        client.waitUntilCurrent();
-    }
-
-    @Test
-    void staysWithALaggingCoordinatorThatCannotReachADeadNode() {
+    void staysWithTheOnlyEvaluatorWhileItLags() {
         WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
         HeldAnswer held = client.subscribe("q", 45);
         client.waitUntilCurrent();
 
         preferred.lagSequenceCount = 1;
-        preferred.unreachableNodeIds = List.of(FakeFleet.LEADER_NODE_ID + 1);
         fleet.commitChanges(Map.of("A", 1.0));
         waitUntilAsserted(() -> assertThat(held.isStale).isTrue());
         int listingCount = held.listingCount;
@@ -105,7 +85,7 @@ class WatchFaultTest {
         fallback.coldZones = _ -> true;
         fallback.lagSequenceCount = 1;
         fixture.view = new View(2, 0, List.of(1, 0));
-        waitUntilAsserted(() -> assertThat(fallback.getQueryCount()).isEqualTo(1));
+        waitUntilAsserted(() -> assertThat(fallback.getShadowCount()).isEqualTo(1));
         fleet.commitChanges(Map.of("A", 1.0));
         client.waitUntilCurrent();
 
@@ -221,7 +201,8 @@ class WatchFaultTest {
                 coordinator.lagSequenceCount = random.nextInt(40);
             } else if (action < 192) {
                 List<Integer> nodeIds = random.nextBoolean() ? List.of(0, 1) : List.of(1, 0);
-                fixture.view = new View(fixture.view.version() + 1, random.nextInt(-1, 2) / 10.0, nodeIds);
+                fixture.view = new View(
+                        fixture.view.version() + 1, random.nextInt(-1, 2) / 10.0, nodeIds, 2, random.nextInt(1, 3));
             } else if (action < 200) {
                 boolean isCold = random.nextInt(3) == 0;
                 coordinator.coldZones = _ -> isCold;

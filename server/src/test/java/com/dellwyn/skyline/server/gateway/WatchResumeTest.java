@@ -86,22 +86,54 @@ class WatchResumeTest {
     }
 
     @Test
-    void reopensARelocationWhoseAnswerTheClientHasLeft() {
+    void leavesAnEvaluatorThatFallsBehindItsTwinAndReturnsAfterwards() {
+        fixture.view = fixture.view.withTwoEvaluators();
+        WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
+        HeldAnswer held = client.subscribe("q", 45);
+        waitUntilAsserted(() -> assertThat(fallback.getShadowCount()).isEqualTo(1));
+
+        preferred.lagSequenceCount = 1;
+        fleet.commitChanges(Map.of("A", 0.0));
+        client.waitUntilCurrent();
+        assertThat(fallback.getQueryCount()).isEqualTo(1);
+        waitUntilAsserted(() -> assertThat(preferred.getShadowCount()).isEqualTo(1));
+
+        preferred.lagSequenceCount = 0;
+        waitUntilAsserted(() -> assertThat(fallback.getShadowCount()).isEqualTo(1));
+        fleet.commitChanges(Map.of("B", 0.5));
+        client.waitUntilCurrent();
+        assertThat(held.resetCount).isEqualTo(1);
+    }
+
+    @Test
+    void opensAtTheOtherEvaluatorWhileThePreferredOneLoads() {
+        fixture.view = fixture.view.withTwoEvaluators();
+        preferred.coldZones = _ -> true;
+        WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
+
+        client.subscribe("q", 45);
+
+        client.waitUntilCurrent();
+        assertThat(fallback.getQueryCount()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsItsSourceUntilTheSuccessorHasLoaded() {
         WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
         HeldAnswer held = client.subscribe("q", 45);
         client.waitUntilCurrent();
+
         fallback.coldZones = _ -> true;
         fixture.view = new View(2, 0, List.of(1, 0));
-        waitUntilAsserted(() -> assertThat(fallback.getQueryCount()).isEqualTo(1));
+        waitUntilAsserted(() -> assertThat(fallback.getShadowCount()).isEqualTo(1));
         fleet.commitChanges(Map.of("transient", 1.0));
         client.waitUntilCurrent();
-
-        preferred.lagSequenceCount = 1;
         fleet.commitChanges(Map.of("transient", 0.0));
         fallback.coldZones = _ -> false;
-        client.waitUntilCurrent();
 
-        assertThat(fallback.receivedOpenings).hasSizeGreaterThan(1);
+        waitUntilAsserted(() -> assertThat(preferred.getQueryCount() + preferred.getShadowCount())
+                .isZero());
+        client.waitUntilCurrent();
         assertThat(held.resetCount).isEqualTo(1);
     }
 
@@ -163,7 +195,8 @@ class WatchResumeTest {
                 coordinator.lagSequenceCount = random.nextInt(20);
             } else if (action < 54) {
                 List<Integer> nodeIds = random.nextBoolean() ? List.of(0, 1) : List.of(1, 0);
-                fixture.view = new View(fixture.view.version() + 1, random.nextInt(-1, 2) / 10.0, nodeIds);
+                fixture.view = new View(
+                        fixture.view.version() + 1, random.nextInt(-1, 2) / 10.0, nodeIds, 2, random.nextInt(1, 3));
             } else if (action < 58) {
                 coordinator.canResume = random.nextInt(4) > 0;
             } else if (action < 61) {

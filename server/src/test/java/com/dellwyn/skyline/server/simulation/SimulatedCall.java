@@ -110,6 +110,10 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
         }
     }
 
+    boolean calls(MethodDescriptor<?, ?> calledMethod, int nodeId) {
+        return method.getFullMethodName().equals(calledMethod.getFullMethodName()) && serverNodeId == nodeId;
+    }
+
     boolean connects(int clientNodeId, int nodeId) {
         return client.getNodeId() == clientNodeId && serverNodeId == nodeId;
     }

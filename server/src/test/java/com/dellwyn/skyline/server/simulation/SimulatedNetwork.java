@@ -119,6 +119,13 @@ public final class SimulatedNetwork {
                 .forEach(SimulatedCall::breakConnection);
     }
 
+    /** Ends the calls of {@code method} to one node, as a reset of their connections would. */
+    public void resetCalls(MethodDescriptor<?, ?> method, int nodeId) {
+        List.copyOf(openCalls).stream()
+                .filter(call -> call.calls(method, nodeId))
+                .forEach(SimulatedCall::breakConnection);
+    }
+
     public void blockLink(int fromNodeId, int toNodeId) {
         blockedLinks.add(new Link(fromNodeId, toNodeId));
     }

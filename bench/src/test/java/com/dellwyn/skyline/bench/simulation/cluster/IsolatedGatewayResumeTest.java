@@ -8,10 +8,9 @@ import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No process ends here, and each outage is shorter than the 10 s for which a zone keeps its cuts. */
@@ -34,10 +33,6 @@ final class IsolatedGatewayResumeTest {
         });
     }
 
-    /**
-     * Without updates, no zone publishes a cut that its standby lacks. The gateway asks its own node also for the zones whose
-     * standby is elsewhere, and that node loads them once the links are back.
-     */
     @Test
     void isolatedGatewayReturnsToTheOwnersThatHaveItsCuts() {
         runScenario(1, (simulation, run) -> isolateIdleNodes(simulation, run, SHORT_ISOLATION_TIME));
@@ -48,84 +43,50 @@ final class IsolatedGatewayResumeTest {
         runScenarioWithoutTtl(1, (simulation, run) -> isolateIdleNodes(simulation, run, SHORT_ISOLATION_TIME));
     }
 
-    /** Few seeds have a reset. The test ends at the first. */
     @Test
-    @ExpectedToFail(
-            value = "an owner publishes a cut just after its isolation begins, which its standby never gets",
-            withExceptions = AssertionError.class)
     void clientsThatLeaveAnIsolatedGatewayResume() {
-        for (long seed = 1; seed <= 120; seed++) {
-            runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
-        }
-    }
-
-    /** About 7% of the seeds have a reset. Without the rules for reconnected zones and standbys, a third have. */
-    @Test
-    void mostIdleIsolationsResetNoQuery() {
-        long failedSeedCount = LongStream.rangeClosed(1, 24)
-                .parallel()
-                .filter(seed -> countScenarioResets(
-                                seed, _ -> {}, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME))
-                        > 0)
-                .count();
-
-        assertThat(failedSeedCount).isLessThanOrEqualTo(5);
+        runSeeds(seed -> runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME)));
     }
 
     @Test
     void clientsThatLeaveAnIsolatedGatewayResumeWithoutATtl() {
-        for (long seed = 1; seed <= SEED_COUNT; seed++) {
-            runScenarioWithoutTtl(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
-        }
+        runSeeds(seed ->
+                runScenarioWithoutTtl(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME)));
     }
 
-    /** Each isolation begins just after the queries have returned to their owner. Nearly all seeds have a reset. */
+    /** Each isolation begins just after the queries have returned to their owner.  */
     @Test
-    @ExpectedToFail(
-            value = "a fallback's zone that is still live has the cut of returning queries, but no longer the queries",
-            withExceptions = AssertionError.class)
     void clientsResumeInAZoneThatTheyHaveLeftWithoutATtl() {
-        for (long seed = 1; seed <= SEED_COUNT; seed++) {
-            runScenarioWithoutTtl(seed, (simulation, run) -> {
-                stopUpdates(simulation, run);
-                for (int round = 0; round < 3; round++) {
-                    isolateNode(simulation, run, 1, ISOLATION_TIME, Duration.ofSeconds(4));
-                }
-            });
-        }
+        runSeeds(seed -> runScenarioWithoutTtl(seed, (simulation, run) -> {
+            stopUpdates(simulation, run);
+            for (int round = 0; round < 3; round++) {
+                isolateNode(simulation, run, 1, ISOLATION_TIME, Duration.ofSeconds(4));
+            }
+        }));
     }
 
-    /** Nearly all seeds have a reset. */
+    /** Control moves the zones of the isolated node meanwhile. */
     @Test
     @ExpectedToFail(
-            value = "control moves the zones of an isolated node, and their new owners lack the cuts of its clients",
+            value =
+                    "control moves the zones of an isolated node, and their new evaluators lack the cuts of its clients",
             withExceptions = AssertionError.class)
     void clientsThatLeaveDuringALongIsolationResume() {
-        for (long seed = 1; seed <= SEED_COUNT; seed++) {
-            runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, LONG_ISOLATION_TIME));
-        }
+        runSeeds(
+                seed -> runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, LONG_ISOLATION_TIME)));
     }
 
-    /** These seeds have resets unless the zone waits for a batch of every partition. */
-    @ParameterizedTest
-    @ValueSource(longs = {7, 10})
-    void zoneOfAReconnectedNodePublishesNoCutThatLacksAPartition(long seed) {
-        runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
-    }
-
-    /** About half of the seeds have a reset. */
     @Test
-    @ExpectedToFail(
-            value = "both sides of a partition publish cuts that the other lacks",
-            withExceptions = AssertionError.class)
     void queriesResumeAfterNetworkPartitions() {
-        for (long seed = 1; seed <= SEED_COUNT; seed++) {
-            runScenario(seed, (simulation, run) -> {
-                for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
-                    isolateNode(simulation, run, nodeId, ISOLATION_TIME, RECOVERY_TIME);
-                }
-            });
-        }
+        runSeeds(seed -> runScenario(seed, (simulation, run) -> {
+            for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+                isolateNode(simulation, run, nodeId, ISOLATION_TIME, RECOVERY_TIME);
+            }
+        }));
+    }
+
+    private static void runSeeds(LongConsumer scenario) {
+        LongStream.rangeClosed(1, SEED_COUNT).parallel().forEach(scenario);
     }
 
     private static void runScenario(long seed, BiConsumer<Simulation, ClusterRun> faults) {

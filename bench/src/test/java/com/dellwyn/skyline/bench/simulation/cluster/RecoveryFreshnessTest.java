@@ -20,7 +20,6 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,76 +33,78 @@ import org.slf4j.Marker;
 final class RecoveryFreshnessTest {
     private static final Duration PROMISED_AGE = Duration.ofSeconds(2);
 
-    /** The builds at scale 1.0 ended 2.2 to 3.7 s after a kill; see journal/takeover.md. */
-    private static final Duration BUILD_DURATION = Duration.ofSeconds(3);
-
     /** The time from readiness to fresh answers in new JVMs; see journal/cold-gateways.md. */
     private static final Duration COLD_LOAD_DURATION = Duration.ofMillis(5_500);
+
+    /** A delayed load blocks a thread of the pool of the live zones, which a real one does not. */
+    private static final int CORE_COUNT = 8;
 
     @AutoClose
     private final Simulation simulation = new Simulation(1);
 
-    private final ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(3), new Violations());
+    private final ClusterRun run = new ClusterRun(
+            simulation, new ClusterSettings(3, 2, 600, 32, CORE_COUNT, 0, Duration.ofMillis(1)), new Violations());
 
-    @BeforeEach
-    void startLoad() {
+    private void startLoad(int evaluatorCount) {
+        run.cluster.editSettings(settings -> settings.getPolicyBuilder().setZoneReplicas(evaluatorCount));
         run.startLoad(Duration.ofMillis(80));
         run.watchers.add(new WatchClient(run.clients, 1, 20, true));
         simulation.runFor(Duration.ofSeconds(12));
     }
 
     @Test
-    void answersStayFreshAfterAKillWithInstantBuilds() {
-        assertThat(measureAgeAfterKill(Duration.ZERO)).isLessThan(PROMISED_AGE);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a standby builds its certificates only after its owner has failed",
-            withExceptions = AssertionError.class)
-    void answersStayFreshAfterAKillWithFullSizeBuilds() {
-        assertThat(measureAgeAfterKill(BUILD_DURATION)).isLessThan(PROMISED_AGE);
-    }
-
-    /** A build of 15 s outlasts the timeouts of clients and gateways, and control's change of the zone map. */
-    @ParameterizedTest
-    @ValueSource(ints = {3, 15})
-    void takeoverBuildsEachZoneOnceAndWaitsForNothingElse(int buildSeconds) {
-        Duration buildDuration = Duration.ofSeconds(buildSeconds);
-        try (var builds = new ZoneDelay("has built the certificates", buildDuration);
-                var loads = new ZoneDelay("enters SUBSCRIBING", Duration.ZERO)) {
+    void answersStayFreshAfterAKillHoweverLongALoadTakes() {
+        startLoad(2);
+        try (var _ = new ZoneDelay("enters LOADING", Duration.ofSeconds(15))) {
             run.cluster.machines.get(1).stop(false);
 
-            Duration peakAge = measurePeakAge(buildDuration.plusSeconds(10));
-            assertThat(peakAge).isBetween(buildDuration.minusMillis(100), buildDuration.plusMillis(500));
-            assertThat(builds.zoneNames).isNotEmpty().doesNotHaveDuplicates();
-            assertThat(loads.zoneNames).doesNotHaveDuplicates();
+            assertThat(measurePeakAge(Duration.ofSeconds(25))).isLessThan(Duration.ofSeconds(1));
         }
     }
 
-    /** Its gateway falls back to its own coordinator for every zone, but those queries return to their owners. */
+    /** A load of 15 s outlasts the timeouts of clients and gateways, and control's change of the zone map. */
     @ParameterizedTest
-    @ValueSource(ints = {3, 6})
-    void isolatedNodeLoadsNoFallbackZoneFromThePartitions(int isolationSeconds) {
+    @ValueSource(ints = {3, 15})
+    void onlyEvaluatorIsReplacedByOneLoad(int loadSeconds) {
+        startLoad(1);
+        Duration loadDuration = Duration.ofSeconds(loadSeconds);
+        try (var loads = new ZoneDelay("enters LOADING", loadDuration)) {
+            run.cluster.machines.get(1).stop(false);
+
+            Duration peakAge = measurePeakAge(loadDuration.plusSeconds(10));
+            assertThat(peakAge).isBetween(loadDuration.minusMillis(100), loadDuration.plusSeconds(1));
+            assertThat(loads.zoneNames).isNotEmpty().doesNotHaveDuplicates();
+        }
+        run.checkHistory(true);
+        assertThat(run.clients.violations.getDescriptions()).isEmpty();
+    }
+
+    /** Its gateway reaches no other coordinator, but those queries return to their evaluators. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void isolatedNodeLoadsNoFallbackZone(int evaluatorCount) {
+        startLoad(evaluatorCount);
         run.watchers.add(new WatchClient(run.clients, 2, 20, true));
         simulation.runFor(Duration.ofSeconds(2));
-        try (var starts = new ZoneDelay("enters SUBSCRIBING", Duration.ZERO);
-                var takeovers = new ZoneDelay("has built the certificates", Duration.ZERO)) {
-            for (int peerId : List.of(1, 3)) {
-                run.cluster.network.blockLink(2, peerId);
-                run.cluster.network.blockLink(peerId, 2);
-            }
-            simulation.runFor(Duration.ofSeconds(isolationSeconds));
-            run.cluster.network.healLinks();
-            simulation.runFor(Duration.ofSeconds(2));
-
-            assertThat(measurePeakAge()).isLessThan(PROMISED_AGE);
-            assertThat(starts.zoneNames).isNotEmpty().isSubsetOf(takeovers.zoneNames);
+        double zoneCount = run.cluster.getNode(2).getGaugeValue("skyline.zones");
+        for (int peerId : List.of(1, 3)) {
+            run.cluster.network.blockLink(2, peerId);
+            run.cluster.network.blockLink(peerId, 2);
         }
+
+        for (int count = 0; count < 6; count++) {
+            simulation.runFor(Duration.ofSeconds(1));
+            assertThat(run.cluster.getNode(2).getGaugeValue("skyline.zones")).isLessThanOrEqualTo(zoneCount);
+        }
+        run.cluster.network.healLinks();
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(measurePeakAge()).isLessThan(PROMISED_AGE);
     }
 
     @Test
     void answersAreFreshAfterARejoinWithInstantLoads() {
+        startLoad(2);
         assertThat(measureAgeAfterRejoin(Duration.ZERO)).isLessThan(PROMISED_AGE);
     }
 
@@ -112,13 +113,15 @@ final class RecoveryFreshnessTest {
             value = "restarted nodes rejoin before their zones have loaded",
             withExceptions = AssertionError.class)
     void answersAreFreshAfterARejoinWithColdLoads() {
+        startLoad(2);
         assertThat(measureAgeAfterRejoin(COLD_LOAD_DURATION)).isLessThan(PROMISED_AGE);
     }
 
     /** Behind a load balancer, clients reach only ready gateways, so no stale query delays the readiness. */
     @Test
     void answersAreFreshOnceAllNodesAreReadyIfClientsConnectOnlyThen() {
-        try (var _ = new ZoneDelay("enters SUBSCRIBING", COLD_LOAD_DURATION)) {
+        startLoad(2);
+        try (var _ = new ZoneDelay("enters LOADING", COLD_LOAD_DURATION)) {
             run.watchers.forEach(watcher -> watcher.setOffline(true));
             restartAllNodes(ClusterNode::isReady);
             run.watchers.forEach(watcher -> watcher.setOffline(false));
@@ -129,7 +132,8 @@ final class RecoveryFreshnessTest {
 
     @Test
     void nodesBecomeReadyIfTheirZonesNeverLoad() {
-        try (var _ = new ZoneDelay("enters SUBSCRIBING", Duration.ofHours(1))) {
+        startLoad(2);
+        try (var _ = new ZoneDelay("enters LOADING", Duration.ofHours(1))) {
             run.stopLoad();
             run.watchers.forEach(WatchClient::stop);
             long startNs = simulation.getTimeNs();
@@ -148,16 +152,9 @@ final class RecoveryFreshnessTest {
                 "the nodes did not meet endCondition within 1 minute");
     }
 
-    private Duration measureAgeAfterKill(Duration buildDuration) {
-        try (var _ = new ZoneDelay("has built the certificates", buildDuration)) {
-            run.cluster.machines.get(1).stop(false);
-            return measurePeakAge();
-        }
-    }
-
     /** As {@code rejoin_freshness} does, measures from 2 s after all nodes have rejoined. */
     private Duration measureAgeAfterRejoin(Duration loadDuration) {
-        try (var _ = new ZoneDelay("enters SUBSCRIBING", loadDuration)) {
+        try (var _ = new ZoneDelay("enters LOADING", loadDuration)) {
             restartAllNodes(ClusterNode::hasRejoined);
             simulation.runFor(Duration.ofSeconds(2));
             return measurePeakAge();

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Injects one event into a healthy cluster, and bounds what it costs writes and queries. No query that a standby has may need a reset. */
+/** Injects one event into a healthy cluster, and bounds what it costs writes and queries. No query may need a reset. */
 final class SingleEventScenario {
     enum Kind {
         KILL(1_000, 2_000),
@@ -62,8 +62,6 @@ final class SingleEventScenario {
 
     /** Each changes one simplification of the scenario. */
     enum Option {
-        /** The reset of an {@link UnloggedAnswers unlogged answer} is a violation too. */
-        COUNT_UNLOGGED_RESETS,
 
         /** The event follows a change of the zone map within 500 ms, if the map changes in the first 12 s. */
         INJECT_AT_ZONE_CHANGE,
@@ -81,7 +79,7 @@ final class SingleEventScenario {
     /** With the latency limit, writes resume within 5 s of the start. */
     private static final Duration REJOIN_TIME = Duration.ofSeconds(4);
 
-    /** The successors of a zone get their queries, and then their standbys. */
+    /** The successors of a zone get their queries, and then their shadows. */
     private static final Duration SETTLING_TIME = Duration.ofMillis(1_500);
 
     final ClusterRun run;
@@ -111,7 +109,6 @@ final class SingleEventScenario {
     void runPhases() {
         run.startLoad(Duration.ofMillis(80));
         SimulatedMachine victim = simulation.drawElement(run.cluster.machines);
-        UnloggedAnswers unloggedAnswers = new UnloggedAnswers(simulation, run.cluster, victim.getNodeId());
         long healthyNs = simulation.getTimeNs();
         if (options.contains(Option.INJECT_AT_ZONE_CHANGE)) {
             awaitZoneChange();
@@ -132,7 +129,7 @@ final class SingleEventScenario {
         run.cluster.machines.forEach(SimulatedMachine::start);
         run.awaitRecovery();
         History.Interval bounded = kind.isPlanned() ? new History.Interval(startNs, simulation.getTimeNs()) : event;
-        checkResets(unloggedAnswers, event);
+        checkResets();
         run.checkHistory(true);
         if (kind != Kind.LINK_LOSS) {
             checkWrites(bounded);
@@ -264,13 +261,10 @@ final class SingleEventScenario {
         }
     }
 
-    private void checkResets(UnloggedAnswers unloggedAnswers, History.Interval event) {
+    private void checkResets() {
         for (WatchClient watcher : run.watchers) {
             watcher.queries.forEach((name, query) -> query.resets.stream()
                     .filter(_ -> !kind.allowsResets())
-                    .filter(reset -> kind.isPlanned()
-                            || options.contains(Option.COUNT_UNLOGGED_RESETS)
-                            || !unloggedAnswers.explainsReset(reset, event))
                     .forEach(reset -> run.clients.violations.addViolation(
                             Promise.RECOVERY, reset.timeNs(), "after %s, a reset of %s".formatted(kind, name))));
         }

@@ -61,6 +61,8 @@ final class CoordinatorLink {
 
     private @Nullable AnswerStream stream;
     private boolean hasFailed;
+    private long failureNs;
+    private boolean isFailureConfirmed;
     private boolean isSendScheduled;
     private long nextKey = 1;
     private long idleNanos;
@@ -78,6 +80,14 @@ final class CoordinatorLink {
     /** Returns whether the stream has ended or the node was unreachable, and no new stream has answered since. */
     boolean hasFailed() {
         return hasFailed;
+    }
+
+    /**
+     * Returns whether the link has failed, and this gateway has reached every partition since. Otherwise the gateway may be the one
+     * that is isolated, and no fallback could load a zone.
+     */
+    boolean isFailureConfirmed() {
+        return isFailureConfirmed;
     }
 
     /** Returns the zones that have answered an opening of this link. The caller must not modify the map. */
@@ -163,6 +173,12 @@ final class CoordinatorLink {
         } else if (stream == null) {
             connect();
         }
+        if (hasFailed
+                && !isFailureConfirmed
+                && services.freshness().isEveryPartitionConfirmedWithin(services.getMonotonicNs() - failureNs)) {
+            isFailureConfirmed = true;
+            router.invalidateRoutes();
+        }
         lagCheckNs += elapsedNanos;
         if (lagCheckNs >= LAG_CHECK_INTERVAL_NS + getAgeAllowanceNs() / 2) {
             lagCheckNs = 0;
@@ -215,6 +231,7 @@ final class CoordinatorLink {
         if (!hasFailed) {
             LOGGER.warn("Lost the coordinator on node {} with {} queries: {}", nodeId, openings.size(), status);
             services.metrics().failovers.increment();
+            failureNs = services.getMonotonicNs();
         }
         disconnect();
         hasFailed = true;
@@ -301,7 +318,6 @@ final class CoordinatorLink {
             if (progress.openingCount++ == 0) {
                 zones.put(progress.zoneInstance, progress);
                 progressByZone.put(opening.window.zone, progress);
-                services.watchedZones().addZone(progress);
             }
         }
         opening.firstCutNumber = progress.getCutNumber();
@@ -315,7 +331,6 @@ final class CoordinatorLink {
         if (progress != null && --progress.openingCount == 0) {
             zones.remove(progress.zoneInstance);
             progressByZone.remove(opening.window.zone, progress);
-            services.watchedZones().removeZone(progress);
         }
     }
 
@@ -406,6 +421,7 @@ final class CoordinatorLink {
             if (hasFailed) {
                 LOGGER.info("The coordinator on node {} answers again", nodeId);
                 hasFailed = false;
+                isFailureConfirmed = false;
                 router.invalidateRoutes();
             }
             message.getFramesList().forEach(CoordinatorLink.this::onFrame);

@@ -57,7 +57,7 @@ final class Evaluators {
     }
 
     /**
-     * Returns where a new source opens, or null if no node is reachable. Without an evaluator, a fallback loads the zone.
+     * Returns where a new source opens, or null if it must wait. Without an evaluator, a fallback loads the zone.
      *
      * @param heldEvaluatorId the node that is sure to have published the client's cut, or -1
      */
@@ -73,8 +73,8 @@ final class Evaluators {
         }
         for (int nodeId : route.nodeIds()) {
             CoordinatorLink link = linksByNodeId.apply(nodeId);
-            if (!link.hasFailed()) {
-                return link;
+            if (!link.isFailureConfirmed()) {
+                return link.hasFailed() ? null : link;
             }
         }
         return null;

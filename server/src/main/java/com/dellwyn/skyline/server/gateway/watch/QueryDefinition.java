@@ -88,7 +88,8 @@ record QueryDefinition(QuerySpec spec, TruckSelector selector, String selectorId
     }
 
     boolean isAnsweredBy(ZoneKey zone) {
-        return zone.getSelector().equals(selector) && ZoneKeys.getTile(zone).contains(pickup);
+        return zone.getSelector().equals(getZoneSelector())
+                && ZoneKeys.getTile(zone).contains(pickup);
     }
 
     private static void setLimits(QuerySpec.Builder spec, Move move) {

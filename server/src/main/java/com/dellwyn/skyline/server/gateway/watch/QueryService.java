@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
@@ -65,7 +64,6 @@ public final class QueryService implements AutoCloseable {
                 fleet,
                 views,
                 freshness,
-                new WatchedZones(),
                 new Readiness(runtime.getMonotonicNs()),
                 new WatchMetrics(registry, freshness),
                 new SelectorQuota(loads, runtime::getMonotonicNs, maxUnsentBytes / 2),
@@ -124,18 +122,6 @@ public final class QueryService implements AutoCloseable {
             ScheduledExecutorService eventLoop = selectRandomEventLoop(usedLoops);
             eventLoop.execute(() -> getLoop(eventLoop).trackDelivery(update));
         }
-    }
-
-    /** See {@link WatchedZones#measureAges}. Also returns empty while a partition is unreachable. */
-    public Optional<CutAges> measureCutAges() {
-        FreshnessMonitor freshness = services.freshness();
-        long allowanceNs = services.runtime().getTickSchedule().ageAllowance().toNanos();
-        return freshness.isEveryPartitionConfirmed()
-                ? services.watchedZones()
-                        .measureAges(
-                                cut -> Math.max(0, freshness.computeAgeNanos(cut) - allowanceNs),
-                                services.getMonotonicNs())
-                : Optional.empty();
     }
 
     /** Returns OK, or the reason why this gateway cannot keep the freshness promise yet. */

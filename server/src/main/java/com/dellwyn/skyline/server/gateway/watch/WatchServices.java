@@ -13,7 +13,6 @@ record WatchServices(
         Fleet fleet,
         Supplier<ClusterView> views,
         FreshnessMonitor freshness,
-        WatchedZones watchedZones,
         Readiness readiness,
         WatchMetrics metrics,
         SelectorQuota selectorQuota,

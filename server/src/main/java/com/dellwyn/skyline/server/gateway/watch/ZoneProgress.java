@@ -70,7 +70,7 @@ final class ZoneProgress {
     }
 
     final long zoneInstance;
-    volatile Cut cut = Cut.EMPTY;
+    Cut cut = Cut.EMPTY;
     int openingCount;
 
     /** Oldest first. */

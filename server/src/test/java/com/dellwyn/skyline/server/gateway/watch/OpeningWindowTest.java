@@ -27,14 +27,15 @@ class OpeningWindowTest {
     }
 
     @Test
-    void promotedRelocationPassesTheOthers() {
-        List<Opening> openings = addOpenings(100, Priority.RELOCATION);
+    void hasSpareCapacityOnlyWhileFewOpeningsWait() {
+        List<Opening> openings = addOpenings(2, Priority.BULK);
+        assertThat(window.hasSpareCapacity()).isFalse();
         assertThat(admitAll()).hasSize(2);
+        assertThat(window.hasSpareCapacity()).isFalse();
 
-        window.promoteRelocation(openings.getFirst(), Priority.INTERACTIVE);
-        window.promoteRelocation(openings.getLast(), Priority.INTERACTIVE);
+        window.onAnswered(openings.getFirst(), 1_000_000);
 
-        assertThat(admitAll()).containsExactly(openings.getLast());
+        assertThat(window.hasSpareCapacity()).isTrue();
     }
 
     @SuppressWarnings("NullAway") // A window uses only the identity of its openings.
@@ -42,7 +43,7 @@ class OpeningWindowTest {
         List<Opening> openings = Stream.generate(() -> new Opening(0, null, null, window))
                 .limit(count)
                 .toList();
-        openings.forEach(opening -> window.add(opening, priority));
+        openings.forEach(opening -> window.enqueue(opening, priority));
         return openings;
     }
 

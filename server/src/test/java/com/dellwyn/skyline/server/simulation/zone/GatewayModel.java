@@ -4,7 +4,6 @@ import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
-import com.dellwyn.skyline.server.proto.NodeIds;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
@@ -42,16 +41,12 @@ final class GatewayModel {
     private static final long SILENCE_TIMEOUT_NS = Duration.ofMillis(700).toNanos();
     private static final long PROBATION_NS = Duration.ofSeconds(8).toNanos();
 
-    /** The spec of a query reaches the standby with the next tick. */
-    private static final long LOG_DELAY_NS = Duration.ofMillis(150).toNanos();
-
     private final Simulation simulation;
     private final PeerChannels channels;
     private final Supplier<ClusterView> views;
     private final FleetModel fleet;
     private final List<Query> queries = new ArrayList<>();
     private final Map<Integer, Long> failureTimesNs = new HashMap<>();
-    private int resetCount;
 
     GatewayModel(Simulation simulation, SimulatedNetwork network, Supplier<ClusterView> views, FleetModel fleet) {
         this.simulation = simulation;
@@ -62,11 +57,6 @@ final class GatewayModel {
             queries.add(new Query());
         }
         runRound();
-    }
-
-    /** Returns how many answers were sent again, although their specs had had time to reach a standby. */
-    int getResetCount() {
-        return resetCount;
     }
 
     boolean haveAllReached(List<Long> cut) {
@@ -112,8 +102,6 @@ final class GatewayModel {
                 .build();
         final Set<String> members = new TreeSet<>();
         List<Long> cut = List.of();
-        long firstAnswerNs;
-        long lastFrameNs;
 
         @Nullable
         AnswerStream stream;
@@ -125,9 +113,7 @@ final class GatewayModel {
             }
             if (stream != null) {
                 // Stands for the ping of a real gateway.
-                stream.call.sendMessage(QueryCommands.newBuilder()
-                        .setReachableLeaders(NodeIds.getDefaultInstance())
-                        .build());
+                stream.call.sendMessage(QueryCommands.getDefaultInstance());
             }
             ClusterView.ZoneRoute route =
                     views.get().findZone(FacePoint.fromE7(spec.getLatE7(), spec.getLonE7()), "", 0);
@@ -153,15 +139,12 @@ final class GatewayModel {
             simulation.check(covers(frame.getCutList(), cut), "the cut %s follows %s", frame.getCutList(), cut);
             for (QueryDelta delta : frame.getDeltasList()) {
                 if (delta.getReset()) {
-                    resetCount += !cut.isEmpty() && lastFrameNs - firstAnswerNs > LOG_DELAY_NS ? 1 : 0;
-                    firstAnswerNs = simulation.getTimeNs();
                     members.clear();
                 }
                 PackedChanges.decodeMembers(
                         delta.getChanges(), members::remove, member -> members.add(member.getTruckId()));
             }
             cut = frame.getCutList();
-            lastFrameNs = simulation.getTimeNs();
             Set<String> expected = fleet.computeProbabilities(spec, cut).keySet();
             simulation.check(members.equals(expected), "the answer at %s is %s instead of %s", cut, members, expected);
         }

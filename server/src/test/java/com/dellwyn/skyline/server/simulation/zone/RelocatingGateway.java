@@ -3,7 +3,6 @@ package com.dellwyn.skyline.server.simulation.zone;
 import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.proto.NodeIds;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.QueryDelta;
@@ -22,16 +21,18 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Standing queries that share one stream per coordinator, so that their commands arrive in groups. They move, reconnect, and
- * follow their routes through deferred openings. Every accumulated answer is compared with the fleet at its cut.
+ * follow their routes by the promotion of shadows. Every accumulated answer is compared with the fleet at its cut.
  */
 final class RelocatingGateway {
     private static final int QUERY_COUNT = 12;
@@ -39,7 +40,8 @@ final class RelocatingGateway {
     private static final double MIN_THRESHOLD = 1e-6;
     private static final long SILENCE_TIMEOUT_NS = Duration.ofSeconds(1).toNanos();
     private static final long PROBATION_NS = Duration.ofSeconds(3).toNanos();
-    private static final int MAX_DEFERRAL_COUNT = 20;
+    /** A shadow that has not published the client's cut after this many rounds is promoted all the same. */
+    private static final int MAX_SHADOW_ROUND_COUNT = 20;
 
     /** Of the queries, this many are in the first yard, enough for a delegation. Two are in the second, too few for one. */
     private static final int BUSY_YARD_QUERY_COUNT = 6;
@@ -105,12 +107,11 @@ final class RelocatingGateway {
         final Supplier<Position> pickupSource;
         final Map<String, Double> members = new HashMap<>();
         QuerySpec spec = QuerySpec.getDefaultInstance();
-        int deferralCount;
 
         @Nullable
         ResumePoint held;
 
-        /** The opening whose deltas are applied, and the one that replaces it with its first delta. */
+        /** The opening whose deltas are applied, and the shadow that replaces it. */
         @Nullable
         Opening source;
 
@@ -160,9 +161,19 @@ final class RelocatingGateway {
             if (latest == null || !latest.link.equals(link) || !latest.zone.equals(route.zone())) {
                 closeOpening(replacement);
                 replacement = new Opening(this, link, route.zone());
-            } else if (replacement == null
-                    && latest.isAnswered
-                    && !latest.specs.getLast().equals(spec)) {
+                if (source == null || held == null || !held.getSpec().equals(spec)) {
+                    replacement.promote();
+                } else {
+                    link.commands
+                            .addCommandsBuilder()
+                            .setOpen(replacement.requestRevision().setIsShadow(true));
+                }
+            } else if (replacement != null) {
+                if (replacement.loggedCuts.contains(held.getCutList())
+                        || ++replacement.roundCount > MAX_SHADOW_ROUND_COUNT) {
+                    replacement.promote();
+                }
+            } else if (latest.isAnswered && !latest.specs.getLast().equals(spec)) {
                 link.commands.addCommandsBuilder().setOpen(latest.requestRevision());
             }
         }
@@ -218,12 +229,13 @@ final class RelocatingGateway {
         final Query query;
         final Link link;
         final ZoneKey zone;
-        final @Nullable ResumePoint resumePoint;
+        final Set<List<Long>> loggedCuts = new HashSet<>();
+        int roundCount;
 
         /** By revision, from 1. */
         final List<QuerySpec> specs = new ArrayList<>();
 
-        /** The deltas that the client has not applied. It stays at its answer while a replacement may resume from that. */
+        /** The deltas of the current frame. */
         final List<QueryDelta> pendingDeltas = new ArrayList<>();
 
         long zoneInstance;
@@ -234,16 +246,17 @@ final class RelocatingGateway {
             this.query = query;
             this.link = link;
             this.zone = zone;
-            resumePoint = query.held;
-            OpenQuery.Builder command = requestRevision();
-            if (resumePoint != null) {
-                command.setHeld(resumePoint)
-                        .addAllMinCut(resumePoint.getCutList())
-                        .setRequiresResume(query.source != null
-                                && resumePoint.getSpec().equals(query.spec)
-                                && query.deferralCount < MAX_DEFERRAL_COUNT);
-            }
             link.openings.put(key, this);
+        }
+
+        void promote() {
+            query.closeOpening(query.source);
+            query.source = this;
+            query.replacement = null;
+            OpenQuery.Builder command = requestRevision();
+            if (query.held != null) {
+                command.setHeld(query.held).addAllMinCut(query.held.getCutList());
+            }
             link.commands.addCommandsBuilder().setOpen(command);
         }
 
@@ -259,17 +272,14 @@ final class RelocatingGateway {
 
         void onDelta(QueryDelta delta) {
             simulation.check(delta.getRefusal().isEmpty(), "query %d is refused: %s", query.index, delta.getRefusal());
-            if (delta.getDeferred()) {
-                query.deferralCount++;
-                query.closeOpening(this);
+            if (delta.getShadowed()) {
                 return;
             }
             if (delta.getReset() || delta.getResumed()) {
-                simulation.check(equals(query.replacement), "query %d has a second first delta", query.index);
-                query.closeOpening(query.source);
-                query.source = this;
-                query.replacement = null;
-                query.deferralCount = 0;
+                simulation.check(
+                        appliedRevision == 0 && pendingDeltas.isEmpty(),
+                        "query %d has a second first delta",
+                        query.index);
                 resumeCount += delta.getResumed() ? 1 : 0;
             }
             isAnswered = delta.getRevision() == specs.size();
@@ -277,6 +287,10 @@ final class RelocatingGateway {
         }
 
         void applyDeltas(List<Long> cut) {
+            if (appliedRevision == 0 && pendingDeltas.isEmpty()) {
+                loggedCuts.add(cut);
+                return;
+            }
             for (QueryDelta delta : pendingDeltas) {
                 if (delta.getReset()) {
                     query.members.clear();
@@ -310,10 +324,10 @@ final class RelocatingGateway {
             call = GatewayModel.startCall(channels, nodeId, this);
         }
 
-        /** The reachable leaders serve as a ping. */
+        /** An empty message serves as a ping. */
         void flushCommands() {
-            call.sendMessage(
-                    commands.setReachableLeaders(NodeIds.getDefaultInstance()).build());
+            call.sendMessage(commands.build());
+            call.sendMessage(QueryCommands.getDefaultInstance());
             commands.clear();
         }
 
@@ -329,8 +343,7 @@ final class RelocatingGateway {
                     }
                 }
                 openings.values().stream()
-                        .filter(opening ->
-                                opening.zoneInstance == frame.getZoneInstance() && opening.query.replacement == null)
+                        .filter(opening -> opening.zoneInstance == frame.getZoneInstance())
                         .forEach(opening -> opening.applyDeltas(frame.getCutList()));
             }
         }

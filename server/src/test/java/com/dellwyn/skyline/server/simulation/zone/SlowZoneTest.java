@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A zone on node 1, on nodes whose evaluation of a cut takes a given virtual time. */
 final class SlowZoneTest {
@@ -42,7 +41,7 @@ final class SlowZoneTest {
     }
 
     @Test
-    void queriesDoNotStarveOnASuccessorThatIsSlowerThanTheLog() {
+    void queriesDoNotStarveOnASuccessorThatIsSlowerThanItsPredecessor() {
         getNode(2).cutDuration = Duration.ofMillis(300);
 
         cluster.changeMap(
@@ -68,9 +67,6 @@ final class SlowZoneTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a successor subscribes to the partitions only after its queries have moved to it",
-            withExceptions = AssertionError.class)
     void queriesAdvanceWhileASuccessorWaitsForItsFirstOwnCut() {
         cluster.delaySnapshots(Duration.ofSeconds(3));
 
@@ -81,23 +77,24 @@ final class SlowZoneTest {
     }
 
     @Test
-    void zoneMovesWithoutAResetWhileAPartitionHasNoMajority() {
+    void zoneStaysWithItsQueriesWhileAPartitionHasNoMajority() {
+        List<Long> cut = List.of(fleet.getCut().getFirst() - 1, 0L);
         fleet.loseMajority(1);
         simulation.runFor(Duration.ofSeconds(1));
 
-        cluster.changeMap(
-                KdTree.create(tile -> new KdTree.Leaf(tile, List.of(tile.face() == 0 ? 2 : 1))), 10, 11, READY_TIMEOUT);
+        cluster.startWarming(KdTree.create(tile -> new KdTree.Leaf(tile, List.of(tile.face() == 0 ? 2 : 1))));
+        assertThat(simulation.runUntil(cluster::areSuccessorsReady, Duration.ofSeconds(5)))
+                .isFalse();
 
-        // The last update of partition 1 may not have been shipped.
-        List<Long> cut = List.of(fleet.getCut().getFirst(), 0L);
-        assertThat(simulation.runUntil(gateway.createReachedCondition(cut), PROMISED_LAG))
+        // A refetch holds the cut until the partition returns. The queries that have subscribed meanwhile are answered
+        // too.
+        assertThat(simulation.runUntil(() -> gateway.haveAllReached(cut), PROMISED_LAG))
                 .isTrue();
-        assertThat(gateway.getResetCount()).isZero();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void successorDoesNotWaitForTheLateLogOfAnOwnerThatKeepsAClient(boolean isOwnerDown) {
+    void successorDoesNotWaitForALateOwnerThatKeepsAClient(boolean isOwnerDown) {
         // Node 1 loses its leaderships, so that only its zone is late.
         getNode(1).process.setPaused(true);
         simulation.runFor(Duration.ofSeconds(1));
@@ -130,23 +127,6 @@ final class SlowZoneTest {
         }
 
         assertQueriesStayFresh();
-    }
-
-    @Test
-    void newShardStopsFollowingASiblingThatKeepsItsClients() {
-        // One of the two new shards is on the sibling's fallback, whose log stream never ends.
-        KdTree shardedMap =
-                KdTree.create(tile -> new KdTree.Leaf(tile, tile.face() == 0 ? List.of(1, 2, 3) : List.of(1)));
-
-        cluster.changeMap(shardedMap, 10, 11, READY_TIMEOUT);
-        simulation.runFor(Duration.ofSeconds(10));
-
-        // Only a live zone has a standby.
-        assertThat(cluster.nodes.stream()
-                        .mapToDouble(node ->
-                                node.meters.get("skyline.standby.zones").gauge().value())
-                        .sum())
-                .isEqualTo(3);
     }
 
     @Test

@@ -115,8 +115,7 @@ final class ZoneAdmissionTest {
 
     @Test
     void queryThatAnotherZoneStillServesIsNotRefused() {
-        sendCommand(QueryCommand.newBuilder()
-                .setOpen(createOpening(2).setWasAdmitted(true).setRequiresResume(true)));
+        sendCommand(QueryCommand.newBuilder().setOpen(createOpening(2).setIsShadow(true)));
         simulation.runFor(Duration.ofSeconds(65));
 
         assertThat(recorder.lastDeltas).doesNotContainKey(2L);
@@ -136,7 +135,7 @@ final class ZoneAdmissionTest {
     }
 
     @Test
-    void successorDoesNotRestoreATableThatDoesNotFit() {
+    void successorThatDoesNotFitReportsIt() {
         view = new StateView(view.getState().toBuilder()
                 .addMembers(Member.newBuilder().setNodeId(2).addRoles(Roles.COORDINATOR))
                 .addMembers(Member.newBuilder().setNodeId(3).addRoles(Roles.COORDINATOR))
@@ -158,9 +157,6 @@ final class ZoneAdmissionTest {
                 .build());
         simulation.runFor(Duration.ofSeconds(5));
 
-        assertThat(successor.meters.counter("skyline.zone.takeovers").count())
-                .as("restores of a table with %d trucks in a heap of 10 MB", NAME_COUNT * TRUCKS_PER_NAME)
-                .isZero();
         assertThat(successor.coordinator.getLoads()).singleElement().matches(ZoneLoad::getLacksMemory);
     }
 
@@ -201,40 +197,6 @@ final class ZoneAdmissionTest {
         assertThat(client.lastDeltas)
                 .hasEntrySatisfying(0L, delta -> assertThat(delta.getRefusal()).contains("heap of 8 MB"));
         assertThat(maxMessageBytes).hasValueBetween(1, heapBytes / 4);
-    }
-
-    @Test
-    void takeoverReleasesItsStandbyInsteadOfFailing() {
-        assertTakeoverSucceeds(false);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a standby whose stream is still open counts against the zone that has taken it over",
-            withExceptions = AssertionError.class)
-    void takeoverReleasesTheStandbyOfASilentOwner() {
-        assertTakeoverSucceeds(true);
-    }
-
-    /** The first own cut holds the backlog, for which the array of the certificates grows. */
-    private void assertTakeoverSucceeds(boolean isPowerLoss) {
-        assignZonesToNode2(List.of(2, 3));
-        ZoneNode owner = startNode(2, 1L << 30);
-        ZoneNode successor = startNode(3, 40 << 20);
-        successor.partitionBytes = 14 << 20;
-        var _ = openUnfilteredQuery(2);
-        simulation.runFor(Duration.ofSeconds(3));
-        owner.process.kill();
-        network.onProcessEnded(owner.process, isPowerLoss);
-        replaceTrucks(1, 3_000);
-        simulation.runFor(Duration.ofSeconds(1));
-
-        Recorder client = openUnfilteredQuery(3);
-        simulation.runFor(Duration.ofSeconds(3));
-
-        assertThat(successor.meters.counter("skyline.zone.takeovers").count()).isEqualTo(1);
-        assertThat(client.lastCuts.values()).containsExactly(List.of(1L));
-        assertThat(client.isClosed).isFalse();
     }
 
     /** The zone may be refused or served. The simulation throws an {@link AssertionError} when it logs a failure. */

@@ -38,19 +38,16 @@ final class ZoneNode {
     ZoneNode(SimulatedProcess process, SimulatedNetwork network, Supplier<ClusterView> views) {
         this.process = process;
         candidates = new CandidateRole(process, process.createScheduler("partitions"), meters);
-        // A thread per task lets the two halves of a takeover run in either order.
-        coordinator = new CoordinatorRole(
-                new ZoneServices(
-                        process.getNodeId(),
-                        process,
-                        network.createChannels(process),
-                        views,
-                        process::startVirtualThread,
-                        process::startVirtualThread,
-                        process::startVirtualThread,
-                        () -> partitionBytes,
-                        meters),
-                Long.MAX_VALUE);
+        coordinator = new CoordinatorRole(new ZoneServices(
+                process.getNodeId(),
+                process,
+                network.createChannels(process),
+                views,
+                process::startVirtualThread,
+                process::startVirtualThread,
+                process::startVirtualThread,
+                () -> partitionBytes,
+                meters));
         BacklogReporter reporter = new BacklogReporter(
                 process, views, _ -> hasUnreachablePeer, coordinator::measureBacklogs, candidates::measureBacklogs);
         network.startServer(

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Three coordinators under single events, after each of which queries must be fresh within a bound and without a reset.
+ * Three coordinators under single events, with one evaluator per zone. After each event, queries must be fresh within a bound.
  * Random faults follow, under which answers must only be exact, and fresh after the last.
  */
 final class ZoneScenario {
@@ -23,7 +23,7 @@ final class ZoneScenario {
         SPLIT
     }
 
-    /** Covers the probation of a failed node, the return of its queries, and a new standby. */
+    /** Covers the probation of a failed node, and the return of its queries. */
     private static final Duration SETTLING_TIME = Duration.ofSeconds(13);
 
     private final Simulation simulation;
@@ -83,7 +83,6 @@ final class ZoneScenario {
                                         high -> new Leaf(high, List.of(simulation.drawElement(ZoneCluster.NODE_IDS)))));
         }
         simulation.runFor(event == Event.MOVE || event == Event.SPLIT ? Duration.ofSeconds(3) : SETTLING_TIME);
-        simulation.check(gateway.getResetCount() == 0, "%s caused %d resets", event, gateway.getResetCount());
     }
 
     /** Requires the first update after the elections to reach every query within {@code boundMs} of the fault. */

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 final class ZoneSimulationTest {
     @Test
-    void randomSeedsKeepAnswersExactAndResumeThemInTime() {
+    void randomSeedsKeepAnswersExactAndRecoverInTime() {
         assertThat(SeedRunner.findViolations(12, ZoneScenario::runScenario)).isEmpty();
     }
 
