@@ -79,6 +79,14 @@ public record IntVector(int lane) implements Vector<Integer> {
         return new IntVector(Math.min(lane, other));
     }
 
+    public IntVector min(Vector<Integer> other) {
+        return min(((IntVector) other).lane);
+    }
+
+    public IntVector blend(int other, VectorMask<Integer> mask) {
+        return blend(new IntVector(other), mask);
+    }
+
     public IntVector selectFrom(Vector<Integer> table) {
         return (IntVector) table;
     }

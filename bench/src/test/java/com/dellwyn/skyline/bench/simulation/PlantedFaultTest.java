@@ -84,12 +84,13 @@ class PlantedFaultTest {
         departure that stays in the sums ; dense/RingSums ; arrives ? 1 : -1 ; arrives ? 1 : 0
         sums that outlive their list ; dense/DenseTruck ; sums.clear() ; sums.hashCode()
         equal rivals counted once ; dense/ExactProduct ; count > 1 && ; false &&
-        event beyond the prefix ; dense/RivalEvents ; position < prefix ; position <= prefix
-        ignored end of the prefix ; dense/TruckWorker ; pairs.getPrefix(row) - 1 ; pairs.getPrefix(row) - 2
+        event beyond the score limit ; dense/RivalEvents ; BELOW_ALL_SCORES, scoreLimit) ; BELOW_ALL_SCORES, Math.min(scoreLimit + (1 << 23), RivalColumns.ABOVE_ALL_SCORES))
+        ignored end of a proof ; dense/RivalEvents ; pairs.getScoreLimit(row)) ; pairs.getScoreLimit(row) - (1 << 21))
+        arrival that a stored proof lacks ; dense/RivalEvents ; pairs.isMember(row) || pairs.isStored(row) ; pairs.isMember(row)
         witness by its centre ; dense/RivalSearch ; + rival.radius < gap ; < gap
         witness against the centre only ; dense/WitnessSet ; distance - own.radius - 1 ; distance
         witness that outlives its cloud ; dense/RivalEvents ; truck.witnesses.removeWitness(position) ; false
-        witness counted twice ; dense/PairProver ; truck.pairs.getSearchedFixes(row) != 0 ; false
+        witness that a stored proof lacks ; dense/PairProver ; !truck.pairs.isMember(row) ; false
         ignored arrival ; dense/RivalEvents ; if (after != null) { ; if (after != null && before != null) {
         ignored change to equal criteria ; dense/RivalEvents ; (before.criteria == own.criteria) == (after.criteria == own.criteria) ; true
         unwatched rivals outside the list ; dense/PairProver ; + searchedReach ; * 0

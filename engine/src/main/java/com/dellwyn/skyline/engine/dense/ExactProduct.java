@@ -87,10 +87,12 @@ final class ExactProduct {
         System.arraycopy(survivals, 0, target, offset, fixCount);
     }
 
-    /** Adds a truck that is no worse on the static criteria, or with {@code divides} takes it out. */
-    void applyRival(Cloud rival, boolean divides) {
-        sumHarmlessWeights(rival, squaredChords);
-        applyFactors(divides);
+    /** Adds a truck that is no worse on the static criteria, or with {@code divides} takes it out, unless it is beyond {@code reach}. */
+    void applyIfWithin(Cloud rival, float reach, boolean divides) {
+        if (rival.mayLieWithin(reach, pickup.x(), pickup.y(), pickup.z())) {
+            sumHarmlessWeights(rival, squaredChords);
+            applyFactors(divides);
+        }
     }
 
     /** The same for only the fixes of {@link #selectSearchedFixes}. */

@@ -4,70 +4,65 @@ import java.util.Arrays;
 
 /**
  * The <em>pairs</em> of one truck: a row for each query that its ring sums did not exclude. A row describes the product over
- * a prefix of the truck's {@link RivalList}, and may store that product's survivals.
+ * the truck's listed rivals up to a score limit, and may store that product's survivals.
  */
 final class PairTable {
-    static final int NOT_STORED = -1;
+    private static final int NOT_STORED = -1;
 
     // The fields of a row.
-    private static final int HANDLE = 0;
-    private static final int PREFIX_AND_MEMBERSHIP = 1;
-    private static final int SEARCHED_FIXES = 2;
-    private static final int REACH = 3;
-    private static final int OFFSET = 4;
-    private static final int ROW_SIZE = 5;
+    private static final int HANDLE_AND_FLAGS = 0;
+    private static final int SCORE_LIMIT = 1;
+    private static final int OFFSET = 2;
+    private static final int ROW_SIZE = 3;
+
+    private static final int IS_MEMBER = 1;
+    private static final int IS_SEARCHED = 2;
+    private static final int FLAG_BITS = 2;
 
     int size;
 
-    /** The stored products. The first element of a free one has the offset of the next free one. */
-    double[] survivals = {};
+    /** The stored products: the searched fixes, or in a free one the offset of the next, and then the survivals. */
+    private double[] survivals = {};
 
     private int[] rows = {};
     private int survivalEnd;
     private int freeOffset = NOT_STORED;
 
     int getHandle(int row) {
-        return rows[row * ROW_SIZE + HANDLE];
+        return rows[row * ROW_SIZE + HANDLE_AND_FLAGS] >>> FLAG_BITS;
     }
 
-    int getPrefix(int row) {
-        return rows[row * ROW_SIZE + PREFIX_AND_MEMBERSHIP] >> 1;
+    int getScoreLimit(int row) {
+        return rows[row * ROW_SIZE + SCORE_LIMIT];
     }
 
     boolean isMember(int row) {
-        return (rows[row * ROW_SIZE + PREFIX_AND_MEMBERSHIP] & 1) != 0;
+        return (rows[row * ROW_SIZE + HANDLE_AND_FLAGS] & IS_MEMBER) != 0;
     }
 
-    /** Returns a bit for each fix whose survival includes the unlisted rivals. */
-    int getSearchedFixes(int row) {
-        return rows[row * ROW_SIZE + SEARCHED_FIXES];
+    /** Returns whether the survivals of some fixes include the unlisted rivals. */
+    boolean isSearched(int row) {
+        return (rows[row * ROW_SIZE + HANDLE_AND_FLAGS] & IS_SEARCHED) != 0;
     }
 
-    /** See {@link ExactProduct#measureReach}. */
-    float getReach(int row) {
-        return Float.intBitsToFloat(rows[row * ROW_SIZE + REACH]);
-    }
-
-    /** Returns the offset of the row's product in {@link #survivals}, or {@link #NOT_STORED}. */
-    int getOffset(int row) {
-        return rows[row * ROW_SIZE + OFFSET];
+    boolean isStored(int row) {
+        return getOffset(row) != NOT_STORED;
     }
 
     /** Returns a new row, which is no member. */
     int addPair(int handle) {
         if (size * ROW_SIZE == rows.length) {
-            rows = Arrays.copyOf(rows, (size + size / 2 + 2) * ROW_SIZE);
+            rows = Arrays.copyOf(rows, (size + size / 4 + 4) * ROW_SIZE);
         }
-        rows[size * ROW_SIZE + HANDLE] = handle;
+        rows[size * ROW_SIZE + HANDLE_AND_FLAGS] = handle << FLAG_BITS;
         rows[size * ROW_SIZE + OFFSET] = NOT_STORED;
-        setPair(size, 0, false, 0, 0);
         return size++;
     }
 
-    void setPair(int row, int prefix, boolean isMember, int searchedFixes, float reach) {
-        rows[row * ROW_SIZE + PREFIX_AND_MEMBERSHIP] = prefix << 1 | (isMember ? 1 : 0);
-        rows[row * ROW_SIZE + SEARCHED_FIXES] = searchedFixes;
-        rows[row * ROW_SIZE + REACH] = Float.floatToRawIntBits(reach);
+    void setPair(int row, int scoreLimit, boolean isMember, boolean isSearched) {
+        rows[row * ROW_SIZE + HANDLE_AND_FLAGS] =
+                getHandle(row) << FLAG_BITS | (isMember ? IS_MEMBER : 0) | (isSearched ? IS_SEARCHED : 0);
+        rows[row * ROW_SIZE + SCORE_LIMIT] = scoreLimit;
     }
 
     /** Moves the last row into {@code row}. */
@@ -77,11 +72,18 @@ final class PairTable {
     }
 
     /** All products between two calls of {@link #clear} must have the same {@code fixCount}. */
-    void storeProduct(int row, ExactProduct product, int fixCount) {
-        if (getOffset(row) == NOT_STORED) {
-            rows[row * ROW_SIZE + OFFSET] = allocateProduct(fixCount);
+    void storeProduct(int row, ExactProduct product, int fixCount, int searchedFixes) {
+        if (!isStored(row)) {
+            rows[row * ROW_SIZE + OFFSET] = allocateProduct(1 + fixCount);
         }
-        product.storeSurvivals(survivals, getOffset(row));
+        survivals[getOffset(row)] = searchedFixes;
+        product.storeSurvivals(survivals, getOffset(row) + 1);
+    }
+
+    /** Continues the stored product of {@code row} in {@code product}, and returns a bit for each searched fix. */
+    int loadProduct(int row, ExactProduct product) {
+        product.loadSurvivals(survivals, getOffset(row) + 1);
+        return (int) survivals[getOffset(row)];
     }
 
     void freeProduct(int row) {
@@ -104,26 +106,30 @@ final class PairTable {
         freeOffset = NOT_STORED;
     }
 
-    /** Shrinks the arrays if they are mostly unused. */
+    /** Shrinks the arrays if much of them is unused. */
     void trimArrays() {
-        if (rows.length > 4 * (size + 4) * ROW_SIZE) {
-            rows = Arrays.copyOf(rows, (size + size / 2) * ROW_SIZE);
+        if (rows.length > (size + size / 3 + 16) * ROW_SIZE) {
+            rows = Arrays.copyOf(rows, (size + size / 8) * ROW_SIZE);
         }
-        if (survivals.length > 4 * survivalEnd + 128) {
-            survivals = Arrays.copyOf(survivals, 2 * survivalEnd);
+        if (survivals.length > survivalEnd + survivalEnd / 3 + 128) {
+            survivals = Arrays.copyOf(survivals, survivalEnd + survivalEnd / 8);
         }
     }
 
-    private int allocateProduct(int fixCount) {
+    private int getOffset(int row) {
+        return rows[row * ROW_SIZE + OFFSET];
+    }
+
+    private int allocateProduct(int length) {
         int offset = freeOffset;
         if (offset != NOT_STORED) {
             freeOffset = (int) survivals[offset];
             return offset;
         }
-        survivalEnd += fixCount;
+        survivalEnd += length;
         if (survivalEnd > survivals.length) {
-            survivals = Arrays.copyOf(survivals, survivalEnd + survivalEnd / 3);
+            survivals = Arrays.copyOf(survivals, survivalEnd + survivalEnd / 4);
         }
-        return survivalEnd - fixCount;
+        return survivalEnd - length;
     }
 }

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryTable {
     private @Nullable Request[] requests = {};
+
+    /** By handle, the coordinates of the pickup. A scan of a truck's pairs reads only these. */
+    private int[] pickups = {};
+
     private final IntArrayList freeHandles = new IntArrayList();
     private final IntArrayList retiredHandles = new IntArrayList();
     private int handleLimit;
@@ -36,12 +40,20 @@ final class QueryTable {
         return Objects.requireNonNull(requests[handle]);
     }
 
+    int getCoordinate(int handle, int axis) {
+        return pickups[3 * handle + axis];
+    }
+
     /** Returns the new handle. */
     int addRequest(Request request) {
         int handle = freeHandles.isEmpty() ? handleLimit++ : freeHandles.popInt();
         if (handle == requests.length) {
             requests = Arrays.copyOf(requests, 2 * handle + 16);
+            pickups = Arrays.copyOf(pickups, 3 * requests.length);
         }
+        pickups[3 * handle] = request.pickup().x();
+        pickups[3 * handle + 1] = request.pickup().y();
+        pickups[3 * handle + 2] = request.pickup().z();
         requests[handle] = request;
         return handle;
     }

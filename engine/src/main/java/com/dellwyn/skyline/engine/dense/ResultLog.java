@@ -3,7 +3,7 @@ package com.dellwyn.skyline.engine.dense;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
-/** One task's new probabilities, which arise truck by truck. A probability of 0 ends a membership. */
+/** One worker's new probabilities, which arise truck by truck. A probability of 0 ends a membership. */
 final class ResultLog {
     private static final int RETAINED_CAPACITY = 1 << 12;
 

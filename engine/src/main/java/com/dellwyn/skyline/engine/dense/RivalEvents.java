@@ -1,11 +1,13 @@
 package com.dellwyn.skyline.engine.dense;
 
+import static com.dellwyn.skyline.engine.dense.RivalColumns.BELOW_ALL_SCORES;
+import static com.dellwyn.skyline.engine.geometry.Species.INTS;
+
 import com.dellwyn.skyline.engine.dense.ChangeSet.Change;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,15 +16,17 @@ import org.jspecify.annotations.Nullable;
  * its pairs. Mutable and reused.
  */
 final class RivalEvents {
-    private static final int UNLISTED = Integer.MAX_VALUE;
-    private static final Comparator<Event> BY_POSITION = Comparator.comparingInt(Event::position);
-
-    private record Event(Cloud rival, int position, boolean arrives) {}
+    private record UnlistedEvent(Cloud rival, boolean arrives) {}
 
     private final IntArrayList matches = new IntArrayList();
 
-    /** In ascending order of position, and each departure before its arrival. */
-    private final List<Event> events = new ArrayList<>();
+    /** Each departure precedes its arrival. */
+    private final RivalColumns listedEvents = new RivalColumns();
+
+    /** By vector of listed events, a bit for each that is an arrival. */
+    private final IntArrayList arrivalLanes = new IntArrayList();
+
+    private final List<UnlistedEvent> unlistedEvents = new ArrayList<>();
 
     /** Whether the last events changed the ring sums or the witnesses. */
     boolean hasNewBounds;
@@ -33,51 +37,72 @@ final class RivalEvents {
     /** Returns whether there is any event. */
     boolean collectEvents(DenseTruck truck, ChangeSet changeSet) {
         Cloud own = truck.getCloud();
-        events.clear();
+        listedEvents.reset(own);
+        arrivalLanes.clear();
+        unlistedEvents.clear();
         hasNewBounds = false;
         matches.clear();
         changeSet.collectRivals(own, truck.watchedRadius, matches);
         for (int match = 0; match < matches.size(); match++) {
             applyChange(truck, own, changeSet.changes.get(matches.getInt(match)));
         }
-        events.sort(BY_POSITION);
-        eventCount += events.size();
-        truck.eventCount += events.size();
-        return !events.isEmpty();
+        int count = listedEvents.getSize() + unlistedEvents.size();
+        eventCount += count;
+        truck.eventCount += count;
+        return count > 0;
     }
 
-    /** Returns the lowest position of any event. */
-    int getFirstPosition() {
-        return events.isEmpty() ? UNLISTED : events.getFirst().position;
-    }
-
-    /** Returns whether an event at a position up to {@code lastPosition} may have a fix within {@code reach} of the pickup. */
-    boolean hasEventWithin(int lastPosition, Point pickup, float reach) {
-        for (int index = 0; index < events.size() && events.get(index).position <= lastPosition; index++) {
-            if (events.get(index).rival.mayLieWithin(reach, pickup.x(), pickup.y(), pickup.z())) {
+    /** Returns whether the events may have invalidated the pair in {@code row}, which {@link #applyListedEvents} then serves. */
+    boolean selectPair(DenseTruck truck, int row, int x, int y, int z) {
+        PairTable pairs = truck.pairs;
+        listedEvents.computeScores(x, y, z);
+        // An arrival only lowers the product of a non-member, so it matters only if that is stored.
+        boolean needsArrivals = pairs.isMember(row) || pairs.isStored(row);
+        for (int first = 0; first < listedEvents.getSize(); first += INTS.length()) {
+            long lanes = listedEvents.matchScores(first, BELOW_ALL_SCORES, pairs.getScoreLimit(row));
+            for (lanes &= needsArrivals ? -1 : ~getArrivalLanes(first); lanes != 0; lanes &= lanes - 1) {
+                if (mayReach(
+                        truck.getCloud(), listedEvents.getCloud(first + Long.numberOfTrailingZeros(lanes)), x, y, z)) {
+                    return true;
+                }
+            }
+        }
+        for (int index = 0; index < unlistedEvents.size() && pairs.isSearched(row); index++) {
+            if (mayReach(truck.getCloud(), unlistedEvents.get(index).rival, x, y, z)) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Applies the events at the positions below {@code prefix} to a loaded {@code product}. */
-    void applyListedEvents(ExactProduct product, int prefix, Point pickup, float reach) {
-        for (int index = 0; index < events.size() && events.get(index).position < prefix; index++) {
-            Event event = events.get(index);
-            if (event.rival.mayLieWithin(reach, pickup.x(), pickup.y(), pickup.z())) {
-                product.applyRival(event.rival, !event.arrives);
+    /** Applies the events up to {@code scoreLimit} to the loaded {@code product} of the last pair of {@link #selectPair}. */
+    void applyListedEvents(ExactProduct product, int scoreLimit, float reach) {
+        for (int first = 0; first < listedEvents.getSize(); first += INTS.length()) {
+            long lanes = listedEvents.matchScores(first, BELOW_ALL_SCORES, scoreLimit);
+            for (; lanes != 0; lanes &= lanes - 1) {
+                int lane = Long.numberOfTrailingZeros(lanes);
+                product.applyIfWithin(
+                        listedEvents.getCloud(first + lane), reach, (getArrivalLanes(first) >>> lane & 1) == 0);
             }
         }
     }
 
     /** Applies the events of unlisted rivals to the searched fixes of {@code product}, which have {@code reach}. */
     void applyUnlistedEvents(ExactProduct product, Point pickup, float reach) {
-        for (Event event : events) {
-            if (event.position == UNLISTED && event.rival.mayLieWithin(reach, pickup.x(), pickup.y(), pickup.z())) {
+        for (UnlistedEvent event : unlistedEvents) {
+            if (event.rival.mayLieWithin(reach, pickup.x(), pickup.y(), pickup.z())) {
                 product.applySearchedRival(event.rival, !event.arrives);
             }
         }
+    }
+
+    private int getArrivalLanes(int first) {
+        return arrivalLanes.getInt(first / INTS.length());
+    }
+
+    /** Returns false only if each fix of {@code rival} is farther from the pickup than each of {@code own}. */
+    private static boolean mayReach(Cloud own, Cloud rival, int x, int y, int z) {
+        return rival.mayLieWithin(own.measureDistance(x, y, z) + own.radius, x, y, z);
     }
 
     private void applyChange(DenseTruck truck, Cloud own, Change change) {
@@ -119,8 +144,12 @@ final class RivalEvents {
             hasNewBounds = true;
         }
         hasNewBounds |= truck.witnesses.removeWitness(position);
-        if (position >= 0 || truck.hasSearchedPairs) {
-            events.add(new Event(rival, position >= 0 ? position : UNLISTED, arrives));
+        if (position >= 0) {
+            int lane = listedEvents.getSize() % INTS.length();
+            arrivalLanes.add((lane == 0 ? 0 : arrivalLanes.popInt()) | (arrives ? 1 << lane : 0));
+            listedEvents.addRival(rival);
+        } else if (truck.hasSearchedPairs) {
+            unlistedEvents.add(new UnlistedEvent(rival, arrives));
         }
     }
 }

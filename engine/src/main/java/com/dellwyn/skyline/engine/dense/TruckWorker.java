@@ -11,8 +11,7 @@ final class TruckWorker {
     /** Bounds the drift of a stored product to 1e-11. */
     private static final int MAX_EVENT_COUNT = 50_000;
 
-    /** The log of the current task. */
-    ResultLog results = new ResultLog();
+    final ResultLog results = new ResultLog();
 
     final TruckPrefetcher prefetcher = new TruckPrefetcher();
 
@@ -32,11 +31,11 @@ final class TruckWorker {
     private long newPairCount;
     private long pairUpdateCount;
 
-    TruckWorker(RivalSearch search, CloudCache clouds, QueryTable queries) {
+    TruckWorker(RivalSearch search, CloudCache clouds, QueryTable queries, int minStoredFactorCount) {
         this.clouds = clouds;
         this.queries = queries;
         this.search = search;
-        prover = new PairProver(clouds, search);
+        prover = new PairProver(clouds, search, minStoredFactorCount);
     }
 
     DenseWork getWork() {
@@ -71,7 +70,7 @@ final class TruckWorker {
         }
         screenQueries(truck, truck.getSite().newPickups);
         if (!screenedHandles.isEmpty()) {
-            prover.product.startTruck(truck.getCloud());
+            prover.startTruck(truck);
         }
         for (int index = 0; index < screenedHandles.size(); index++) {
             addPair(truck, screenedHandles.getInt(index));
@@ -89,7 +88,7 @@ final class TruckWorker {
         markHandles(formerMemberships);
         truck.setCloud(clouds.getCloud(truck.slot));
         search.listRivals(truck);
-        prover.product.startTruck(truck.getCloud());
+        prover.startTruck(truck);
         screenQueries(truck, truck.getSite().allPickups);
         for (int index = 0; index < screenedHandles.size(); index++) {
             int handle = screenedHandles.getInt(index);
@@ -106,25 +105,14 @@ final class TruckWorker {
     private void screenQueries(DenseTruck truck, List<TilePickups> pickups) {
         truck.sums.extendSums(truck.getSite().tiles, truck.rivals, clouds);
         screen.screenQueries(truck, pickups, screenedHandles);
-        int keptCount = 0;
-        for (int index = 0; index < screenedHandles.size(); index++) {
-            int handle = screenedHandles.getInt(index);
-            if (!truck.witnesses.tryFindWitness(
-                    truck.getCloud(), queries.getRequest(handle).pickup(), truck.rivals, clouds)) {
-                screenedHandles.set(keptCount++, handle);
-            }
-        }
-        screenedHandles.size(keptCount);
     }
 
     /** A pair that the sums now exclude stays until an event affects it. */
     private void updatePairs(DenseTruck truck, boolean isRecordChanged) {
         PairTable pairs = truck.pairs;
-        int firstPosition = events.getFirstPosition();
-
         screenQueries(truck, events.hasNewBounds ? truck.getSite().allPickups : List.of());
         markHandles(screenedHandles);
-        prover.product.startTruck(truck.getCloud());
+        prover.startTruck(truck);
         for (int row = pairs.size - 1; row >= 0; row--) {
             int handle = pairs.getHandle(row);
             boolean isExcluded = !unmarkHandle(handle) && events.hasNewBounds;
@@ -132,17 +120,15 @@ final class TruckWorker {
                 pairs.removePair(row);
                 continue;
             }
-            boolean wasMember = pairs.isMember(row);
-            int lastPosition =
-                    wasMember || pairs.getSearchedFixes(row) != 0 ? Integer.MAX_VALUE : pairs.getPrefix(row) - 1;
-            if (lastPosition < firstPosition) {
-                continue;
-            }
-            Request request = queries.getRequest(handle);
+            int x = queries.getCoordinate(handle, 0);
+            int y = queries.getCoordinate(handle, 1);
+            int z = queries.getCoordinate(handle, 2);
             // Queries with details get a member again whenever its record changes, even if only in a time.
-            if (events.hasEventWithin(lastPosition, request.pickup(), pairs.getReach(row))
-                    || (isRecordChanged && wasMember && request.includesDetails())) {
-                updatePair(truck, row, request, isExcluded);
+            if (events.selectPair(truck, row, x, y, z)
+                    || (isRecordChanged
+                            && pairs.isMember(row)
+                            && queries.getRequest(handle).includesDetails())) {
+                updatePair(truck, row, queries.getRequest(handle), isExcluded);
             }
         }
         for (int index = 0; index < screenedHandles.size(); index++) {
@@ -170,7 +156,8 @@ final class TruckWorker {
     /** Returns the probability of a member, or else 0. */
     private double addPair(DenseTruck truck, int handle) {
         Request request = queries.getRequest(handle);
-        if (!Criteria.isNoWorse(truck.getCloud().criteria, request.worstCriteria())) {
+        if (!Criteria.isNoWorse(truck.getCloud().criteria, request.worstCriteria())
+                || truck.witnesses.tryFindWitness(truck.getCloud(), request.pickup(), truck.rivals, clouds)) {
             return 0;
         }
         newPairCount++;
