@@ -30,10 +30,14 @@ final class DoubleFailureTest {
         simulation.runFor(simulation.drawDuration(1, 3_000));
         returning.stop(true);
         returning.start();
-        simulation.runFor(Duration.ofSeconds(1));
+        long outageStartNs = simulation.getTimeNs();
+        simulation.runFor(Duration.ofSeconds(21));
+        // The response to an earlier request can take seconds, because it waits for that request's other updates.
+        assertThat(run.clients.history.writes)
+                .filteredOn(write -> write.sentNs() >= outageStartNs)
+                .isNotEmpty()
+                .noneMatch(write -> write.isAcknowledged());
         long[] outageCut = run.requests.getAcknowledgedCut();
-        simulation.runFor(Duration.ofSeconds(20));
-        assertThat(run.requests.getAcknowledgedCut()).isEqualTo(outageCut);
 
         run.cluster.recoverNodes(run.cluster.listRunningIds());
         simulation.runFor(Duration.ofSeconds(5));
