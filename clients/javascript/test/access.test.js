@@ -28,6 +28,7 @@ const CALLS = [
   ["monitor", null, "GET /metrics"],
   ["admin", "BackupFleet", null],
   ["admin", "RestoreFleet", null],
+  ["admin", "FinalizeUpgrade", "POST /v1/upgrade/finalize"],
   ["admin", "DrainNode", "POST /v1/nodes/99/drain"],
 ];
 

@@ -51,6 +51,7 @@ public final class Main {
             RestoreCommand.class,
             StatusCommand.class,
             DrainCommand.class,
+            UpgradeCommand.class,
             RecoverCommand.class,
             CredentialsCommand.class,
             BenchCommand.class,

@@ -11,6 +11,8 @@ import com.dellwyn.skyline.api.ExplainRequest;
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.ExportRequest;
+import com.dellwyn.skyline.api.FinalizeUpgradeRequest;
+import com.dellwyn.skyline.api.FinalizeUpgradeResponse;
 import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.HoldRequest;
@@ -199,6 +201,11 @@ public final class SkylineClient implements AutoCloseable {
     public void drainNode(int nodeId) {
         var request = DrainNodeRequest.newBuilder().setNodeId(nodeId).build();
         callWithRetries(stub -> stub.drainNode(request));
+    }
+
+    /** Activates the cluster version of the release that all nodes run. An earlier release cannot join afterwards. */
+    public FinalizeUpgradeResponse finalizeUpgrade() {
+        return callWithRetries(stub -> stub.finalizeUpgrade(FinalizeUpgradeRequest.getDefaultInstance()));
     }
 
     /**

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.cluster;
 
+import com.dellwyn.skyline.api.FinalizeUpgradeResponse;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,9 @@ public interface ClusterAdmin {
 
     /** Completes once the request is committed. The node then loses its replicas and zones in the background. */
     CompletableFuture<Void> drainNode(int nodeId);
+
+    /** Raises the active version to that of the release that all nodes run. */
+    CompletableFuture<FinalizeUpgradeResponse> finalizeUpgrade();
 
     /** Returns whether this node's replicas have rejoined their groups since its start, so another node may stop. */
     boolean hasRejoined();

@@ -58,6 +58,11 @@ public interface ClusterView {
         return 1;
     }
 
+    /** Returns the cluster version of the state, for {@code VersionRange.selectActiveVersion}. */
+    default int getActiveVersion() {
+        return 0;
+    }
+
     /** Returns the lane of {@code nodeId}, from 0 to 2. */
     default int getLane(int nodeId) {
         return 0;

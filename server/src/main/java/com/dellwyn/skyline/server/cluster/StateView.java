@@ -196,6 +196,11 @@ public final class StateView implements ClusterView {
     }
 
     @Override
+    public int getActiveVersion() {
+        return state.getActiveVersion();
+    }
+
+    @Override
     public int getLane(int nodeId) {
         return findMember(nodeId).map(Member::getLane).orElse(0);
     }

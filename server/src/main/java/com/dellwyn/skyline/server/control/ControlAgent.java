@@ -317,7 +317,9 @@ public final class ControlAgent implements AutoCloseable {
     /** Reports early when something changed, so that the leader's status and plans follow quickly. */
     private void reportIfDue() {
         ClusterState state = views.get().getState();
-        Member.Builder member = options.member().toBuilder().setStopping(stopping);
+        Member.Builder member = options.member().toBuilder()
+                .setStopping(stopping)
+                .setMaxVersion(runtime.getVersionRange().max());
         replicas.findFailures().ifPresent(member::setStorageFailures);
         List<ReplicaReport> replicaReports = replicas.createReports(views.get());
         OptionalDouble lateCutShare = roles.measureLateCutShare();

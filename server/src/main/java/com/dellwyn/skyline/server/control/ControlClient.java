@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.api.DrainNodeRequest;
+import com.dellwyn.skyline.api.FinalizeUpgradeRequest;
+import com.dellwyn.skyline.api.FinalizeUpgradeResponse;
 import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** The client side of control. Reports find the leader, and the operator's calls follow them. */
 final class ControlClient implements ClusterAdmin {
     private static final long CALL_TIMEOUT_MS = 1500;
-    private static final long DRAIN_TIMEOUT_MS = 10_000;
+    private static final long OPERATOR_TIMEOUT_MS = 10_000;
 
     /** A leader's election or a lost report takes less. */
     private static final long MEMORY_SURVEY_DELAY_MS = 2000;
@@ -191,13 +194,21 @@ final class ControlClient implements ClusterAdmin {
 
     @Override
     public CompletableFuture<Void> drainNode(int nodeId) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
+        return callLeader(stub -> stub.startDrain(
+                        DrainNodeRequest.newBuilder().setNodeId(nodeId).build()))
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<FinalizeUpgradeResponse> finalizeUpgrade() {
+        return callLeader(stub -> stub.raiseActiveVersion(FinalizeUpgradeRequest.getDefaultInstance()));
+    }
+
+    private <T> CompletableFuture<T> callLeader(Function<ControlGrpc.ControlBlockingStub, T> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
         runtime.startVirtualThread(() -> {
             try {
-                var unused = createStub(leaderId, DRAIN_TIMEOUT_MS)
-                        .startDrain(
-                                DrainNodeRequest.newBuilder().setNodeId(nodeId).build());
-                result.complete(null);
+                result.complete(call.apply(createStub(leaderId, OPERATOR_TIMEOUT_MS)));
             } catch (StatusRuntimeException e) {
                 result.completeExceptionally(e);
             }

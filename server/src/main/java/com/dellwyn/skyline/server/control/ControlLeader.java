@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.control;
 
+import com.dellwyn.skyline.api.FinalizeUpgradeResponse;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.LoadAssessor;
@@ -209,6 +210,24 @@ final class ControlLeader {
                 ? "Waiting for a leader of every partition%s."
                         .formatted(downIds.isEmpty() ? "" : ". Start nodes " + downIds)
                 : "";
+    }
+
+    FinalizeUpgradeResponse finalizeUpgrade() {
+        ClusterState state = stateMachine.getState();
+        int previousVersion = runtime.getVersionRange().selectActiveVersion(state.getActiveVersion());
+        int targetVersion = UpgradePlanner.findTargetVersion(
+                state, reports.createObservation(runtime.getMonotonicMs(), state.getMembersCount()));
+        if (targetVersion > previousVersion) {
+            commitState(state.toBuilder()
+                    .setVersion(state.getVersion() + 1)
+                    .setActiveVersion(targetVersion)
+                    .build());
+            LOG.info("The active cluster version rises from {} to {}", previousVersion, targetVersion);
+        }
+        return FinalizeUpgradeResponse.newBuilder()
+                .setPreviousVersion(previousVersion)
+                .setActiveVersion(Math.max(previousVersion, targetVersion))
+                .build();
     }
 
     void drainNode(int nodeId) {

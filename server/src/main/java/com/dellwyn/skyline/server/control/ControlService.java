@@ -2,6 +2,8 @@ package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.api.DrainNodeRequest;
 import com.dellwyn.skyline.api.DrainNodeResponse;
+import com.dellwyn.skyline.api.FinalizeUpgradeRequest;
+import com.dellwyn.skyline.api.FinalizeUpgradeResponse;
 import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.cluster.StateView;
@@ -177,6 +179,11 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     @Override
     public void getClusterStatus(StatusRequest request, StreamObserver<StatusResponse> observer) {
         respondAsLeader(observer, ControlLeader::getStatus);
+    }
+
+    @Override
+    public void raiseActiveVersion(FinalizeUpgradeRequest request, StreamObserver<FinalizeUpgradeResponse> observer) {
+        respondAsLeader(observer, ControlLeader::finalizeUpgrade);
     }
 
     @Override

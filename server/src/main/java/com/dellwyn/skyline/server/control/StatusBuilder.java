@@ -13,6 +13,7 @@ import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -76,6 +77,7 @@ final class StatusBuilder {
             status.addProblems(
                     "Queries get no answers, because no running node has the coordinator role. Start one, or add the role to a node's roles and restart it.");
         }
+        status.setActiveVersion(VersionRange.BUILD.selectActiveVersion(state.getActiveVersion()));
         ZoneStatuses.addZones(status, state, observation);
         return status;
     }
@@ -87,6 +89,8 @@ final class StatusBuilder {
                 .addAllRoles(member.getRolesList())
                 .addAllIdleRoles(member.getIdleRolesList())
                 .setSite(member.getSite())
+                .setRelease(member.getRelease())
+                .setMaxVersion(member.getMaxVersion())
                 .setAlive(!member.getDown())
                 .setDraining(member.getDraining());
         observation

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.StoredState;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -43,6 +44,7 @@ public final class ViewStore implements Supplier<ClusterView> {
     private final Path file;
 
     private final int nodeId;
+    private final VersionRange versions;
     private final ClusterBinding binding;
     private final Map<Integer, String> addressHints = new ConcurrentHashMap<>();
 
@@ -62,8 +64,13 @@ public final class ViewStore implements Supplier<ClusterView> {
     private volatile boolean isSingleNodeConfirmed;
     private volatile Set<Integer> suspendedGroupIds = Set.of();
 
-    /** Loads the stored view. Throws {@link ClusterMismatchException} if it does not fit the arguments. */
     public ViewStore(Path dataDirectory, int nodeId, int partitionCount) {
+        this(dataDirectory, nodeId, partitionCount, VersionRange.BUILD);
+    }
+
+    /** Loads the stored view. Throws {@link ClusterMismatchException} if it does not fit the arguments. */
+    public ViewStore(Path dataDirectory, int nodeId, int partitionCount, VersionRange versions) {
+        this.versions = versions;
         this.file = dataDirectory.resolve(FILE_NAME);
         this.nodeId = nodeId;
         this.view = StateView.createEmpty(partitionCount);
@@ -89,6 +96,12 @@ public final class ViewStore implements Supplier<ClusterView> {
     /** Returns the cluster id of the data directory, or empty until the node first joins a cluster. */
     public String getClusterId() {
         return binding.getClusterId();
+    }
+
+    /** Returns the cluster version in which this node runs, or 0 while it has no view. */
+    public int getActiveVersion() {
+        StateView current = view;
+        return current.getVersion() == 0 ? 0 : versions.selectActiveVersion(current.getActiveVersion());
     }
 
     @Override
@@ -241,6 +254,11 @@ public final class ViewStore implements Supplier<ClusterView> {
     }
 
     private void checkState(ClusterState state) {
+        if (state.getActiveVersion() > versions.max()) {
+            throw new ClusterMismatchException(
+                    "The upgrade to cluster version %d is finalized, but this release supports only %s. Run the later release"
+                            .formatted(state.getActiveVersion(), versions));
+        }
         if (state.getFormatVersion() != Planner.FORMAT_VERSION) {
             throw new ClusterMismatchException(
                     "The cluster state has format version %d, but this program reads version %d"

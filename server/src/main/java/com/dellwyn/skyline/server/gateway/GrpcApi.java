@@ -12,6 +12,8 @@ import com.dellwyn.skyline.api.ExplainRequest;
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.ExportRequest;
+import com.dellwyn.skyline.api.FinalizeUpgradeRequest;
+import com.dellwyn.skyline.api.FinalizeUpgradeResponse;
 import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.HoldRequest;
@@ -203,6 +205,12 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
                 responses,
                 () -> admin.drainNode(UnknownFields.requireNone(request).getNodeId())
                         .thenApply(_ -> DrainNodeResponse.getDefaultInstance()));
+    }
+
+    @Override
+    public void finalizeUpgrade(FinalizeUpgradeRequest request, StreamObserver<FinalizeUpgradeResponse> responses) {
+        UnknownFields.requireNone(request);
+        sendResult(responses, admin::finalizeUpgrade);
     }
 
     private <T extends Message> void sendResult(StreamObserver<T> responses, Supplier<CompletableFuture<T>> call) {

@@ -44,6 +44,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.zip.Deflater;
 
@@ -101,6 +102,11 @@ final class HttpApi {
         addRoute(server, HttpMethod.GET, "/v1/export", this::exportFleet);
         addRoute(server, HttpMethod.GET, "/v1/status", (_, _) -> createResponse(FleetStatus.getStatus(admin, fleet)));
         addRoute(server, HttpMethod.POST, "/v1/nodes/{node_id}/drain", this::drainNode);
+        addRoute(
+                server,
+                HttpMethod.POST,
+                "/v1/upgrade/finalize",
+                (_, request) -> serveWithoutFields(request, admin::finalizeUpgrade));
     }
 
     private void addRoute(ServerBuilder server, HttpMethod method, String path, HttpService service) {
@@ -222,12 +228,20 @@ final class HttpApi {
     }
 
     private HttpResponse drainNode(ServiceRequestContext context, HttpRequest request) {
+        return serveWithoutFields(
+                request,
+                () -> admin.drainNode(parsePathInteger(context, "node_id"))
+                        .thenApply(_ -> DrainNodeResponse.getDefaultInstance()));
+    }
+
+    /** Accepts no body, or an empty object. */
+    private <T extends Message> HttpResponse serveWithoutFields(
+            HttpRequest request, Supplier<CompletableFuture<T>> call) {
         return serveBody(request, body -> {
             if (body.length > 0) {
                 JsonReader.mergeObject(JsonReader.parseTree(body), Empty.newBuilder());
             }
-            return admin.drainNode(parsePathInteger(context, "node_id"))
-                    .thenApply(_ -> DrainNodeResponse.getDefaultInstance());
+            return call.get();
         });
     }
 

@@ -53,6 +53,7 @@ final class RouteTable {
         addStream(Scope.ADMIN, "BackupFleet", null);
         addCall(Scope.ADMIN, "RestoreFleet", null);
         addCall(Scope.ADMIN, "DrainNode", "/v1/nodes/:node_id/drain");
+        addCall(Scope.ADMIN, "FinalizeUpgrade", "/v1/upgrade/finalize");
 
         for (String pattern : List.of(
                 "/healthz",

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.control.ControlOptions;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.node.Versions;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.dellwyn.skyline.server.security.SecurityDirectory;
 import com.dellwyn.skyline.server.transport.PeerIdentity;
 import com.dellwyn.skyline.server.transport.PeerNetwork;
@@ -44,7 +45,8 @@ public final class OperatorSession implements AutoCloseable {
                         config.getSettings().getClusterName(),
                         OPERATOR_ID,
                         Versions.getBuildVersion(),
-                        Versions.getPeerProtocol(),
+                        VersionRange.BUILD,
+                        () -> 0,
                         () -> ""),
                 addressesByNode::get,
                 config.loadSecurityDirectory()

@@ -65,7 +65,8 @@ final class Node implements AutoCloseable {
                         settings.getClusterName(),
                         config.getNodeId(),
                         Versions.getBuildVersion(),
-                        Versions.getPeerProtocol(),
+                        runtime.getVersionRange(),
+                        views::getActiveVersion,
                         views::getClusterId),
                 nodeId -> controlOptions.findPeerAddress(nodeId, views).orElse(null),
                 security.getPeerTls()));

@@ -132,6 +132,7 @@ public final class NodeConfig {
     public Member toMember() {
         String scheme = settings.hasSecurityDir() ? "https://" : "http://";
         return Member.newBuilder()
+                .setRelease(Versions.getBuildVersion())
                 .setNodeId(getNodeId())
                 .addAllRoles(settings.getRolesList())
                 .setCoreCount(Math.max(1, Runtime.getRuntime().availableProcessors() / settings.getNodesPerMachine()))

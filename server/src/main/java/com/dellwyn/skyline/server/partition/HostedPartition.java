@@ -217,15 +217,23 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             command.setPositionTtlMs(environment.lifetimes().positionTtl().toMillis());
         }
         Replica<Effects> leader = getReplica();
-        command.setFormatVersion(Formats.VERSION);
         // Entries must be in the order of their ages. Otherwise a hold could begin before the time that preceded it is
         // counted.
         synchronized (ageMeter) {
             return leader.propose(command.setElapsedMs(ageMeter.takeUnrecordedMs())
+                    .setFormatVersion(selectFormatVersion())
                     .setEpoch(epochs.getOpenEpoch())
                     .build()
                     .toByteArray());
         }
+    }
+
+    /** The formats of a log never fall, although this node's view may be older than that of an earlier leader. */
+    private int selectFormatVersion() {
+        return runtime.getVersionRange()
+                .selectActiveVersion(Math.max(
+                        environment.views().get().getActiveVersion(),
+                        getRestarts().getFormatVersion()));
     }
 
     /** Ends {@code epoch} if this replica serves, and assigns later proposals to {@code nextEpoch}. */
@@ -378,7 +386,8 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     public void installSnapshot(List<byte[]> chunks) {
         stopObserver();
         discardRows();
-        state = Migration.restoreState(partition, chunks);
+        state = Migration.restoreState(
+                partition, chunks, runtime.getVersionRange().max());
         publishProgress();
         feed.recordGap();
     }
@@ -512,9 +521,9 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
      * A host skips an entry after an exception and stops the replica after an error. Other replicas may read this
      * entry.
      */
-    private static Command parseOrStop(byte[] entry) {
+    private Command parseOrStop(byte[] entry) {
         try {
-            return Migration.parseCommand(entry);
+            return Migration.parseCommand(entry, runtime.getVersionRange().max());
         } catch (IllegalArgumentException exception) {
             throw new IOError(exception);
         }

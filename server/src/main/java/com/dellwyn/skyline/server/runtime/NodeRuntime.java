@@ -62,6 +62,10 @@ public interface NodeRuntime {
         return TickSchedule.selectSchedule(1, 1);
     }
 
+    default VersionRange getVersionRange() {
+        return VersionRange.BUILD;
+    }
+
     /** Returns a fast generator for the calling thread. */
     RandomGenerator getRandom();
 

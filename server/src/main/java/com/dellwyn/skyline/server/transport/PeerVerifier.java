@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.proto.ControlGrpc;
 import com.dellwyn.skyline.server.proto.HandshakeGrpc;
 import com.dellwyn.skyline.server.proto.NodeIdentity;
 import com.dellwyn.skyline.server.proto.RecoveryGrpc;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.google.common.cache.CacheBuilder;
 import io.grpc.CallOptions;
@@ -22,6 +23,7 @@ import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
 import java.time.Duration;
 import java.util.concurrent.ConcurrentMap;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Refuses a call from a node of another protocol or cluster id, a call that was meant for another node or cluster name,
+ * Refuses a call from a node of an incompatible version or another cluster id, a call that was meant for another node or cluster name,
  * which happens when an address is reused, and with TLS a call from a certificate that is not a node's.
  */
 final class PeerVerifier implements ServerInterceptor {
@@ -42,7 +44,7 @@ final class PeerVerifier implements ServerInterceptor {
     private static final Metadata.Key<NodeIdentity> CALLER_KEY =
             Metadata.Key.of("skyline-caller-bin", ProtoUtils.metadataMarshaller(NodeIdentity.getDefaultInstance()));
 
-    /** Follows the target in its header. Version 0.1.0 compares the whole header, so it refuses the call and prints this. */
+    /** Follows the target in the header of a node before 0.7.0. */
     private static final String VERSION_SEPARATOR = " from version ";
 
     private final PeerIdentity identity;
@@ -62,7 +64,7 @@ final class PeerVerifier implements ServerInterceptor {
 
     /** Returns the interceptor that adds the verified headers to the calls from {@code caller} to {@code targetNodeId}. */
     static ClientInterceptor createHeaderWriter(PeerIdentity caller, int targetNodeId) {
-        String target = formatTarget(caller.clusterName(), targetNodeId) + VERSION_SEPARATOR + caller.buildVersion();
+        String target = formatTarget(caller.clusterName(), targetNodeId);
         return new ClientInterceptor() {
             @Override
             public <Q, R> ClientCall<Q, R> interceptCall(
@@ -102,11 +104,20 @@ final class PeerVerifier implements ServerInterceptor {
         }
         NodeIdentity caller = headers.get(CALLER_KEY);
         if (caller == null) {
-            return logVersionRefusal("a node of version 0.1.0 (peer protocol 1)");
+            return "The call does not name its caller";
         }
-        if (!caller.getProtocol().equals(identity.protocol())) {
-            return logVersionRefusal("node %d of version %s (%s)"
-                    .formatted(caller.getNodeId(), caller.getBuildVersion(), caller.getProtocol()));
+        if (!isCompatible(caller)) {
+            return logRefusal(
+                    "Node %d of release %s (%s, active %d) refuses node %d of release %s (%s, active %d). Run a release that supports the active version on both"
+                            .formatted(
+                                    identity.nodeId(),
+                                    identity.buildVersion(),
+                                    identity.versions(),
+                                    identity.activeVersion().getAsInt(),
+                                    caller.getNodeId(),
+                                    caller.getBuildVersion(),
+                                    caller.getProtocol(),
+                                    caller.getActiveVersion()));
         }
         return findClusterRefusal(serviceName, caller);
     }
@@ -128,9 +139,16 @@ final class PeerVerifier implements ServerInterceptor {
                         .formatted(identity.nodeId(), clusterId, caller.getNodeId(), caller.getClusterId()));
     }
 
-    private String logVersionRefusal(String caller) {
-        return logRefusal("Node %d of version %s (%s) refuses %s. Upgrade all nodes to one version"
-                .formatted(identity.nodeId(), identity.buildVersion(), identity.protocol(), caller));
+    /** A node without a view needs only some common version. */
+    private boolean isCompatible(NodeIdentity caller) {
+        VersionRange common = new VersionRange(
+                Math.max(caller.getMinVersion(), identity.versions().min()),
+                Math.min(caller.getMaxVersion(), identity.versions().max()));
+        return common.min() <= common.max()
+                && IntStream.of(
+                                caller.getActiveVersion(),
+                                identity.activeVersion().getAsInt())
+                        .allMatch(version -> version == 0 || common.contains(version));
     }
 
     private String logRefusal(String refusal) {

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.api.FinalizeUpgradeResponse;
 import com.dellwyn.skyline.api.NodeStatus;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
@@ -25,6 +26,11 @@ final class FakeAdmin implements ClusterAdmin {
     public CompletableFuture<Void> drainNode(int nodeId) {
         drainedNodeIds.add(nodeId);
         return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<FinalizeUpgradeResponse> finalizeUpgrade() {
+        return CompletableFuture.completedFuture(FinalizeUpgradeResponse.getDefaultInstance());
     }
 
     @Override

@@ -46,6 +46,7 @@ final class RouteMatrix {
             new Call(Scope.MONITOR, null, "GET /metrics"),
             new Call(Scope.ADMIN, "BackupFleet", null),
             new Call(Scope.ADMIN, "RestoreFleet", null),
+            new Call(Scope.ADMIN, "FinalizeUpgrade", "POST /v1/upgrade/finalize"),
             new Call(Scope.ADMIN, "DrainNode", "POST /v1/nodes/1/drain"));
 
     /** The service itself returns these, for an empty request or with the fake fleet. */

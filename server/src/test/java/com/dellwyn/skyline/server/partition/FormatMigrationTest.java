@@ -196,7 +196,7 @@ class FormatMigrationTest {
     /** Returns the removal times that new registrations would give the recorded trucks that have no row anywhere. */
     private static Map<ByteString, Long> findFreedRemovals(PartitionState state) {
         List<byte[]> chunks = Snapshots.captureState(state).get();
-        int formatVersion = Snapshots.parseHeader(0, chunks).getFormatVersion();
+        int formatVersion = Snapshots.parseHeader(0, chunks, Formats.VERSION).getFormatVersion();
         SimulatedPartition copy = new SimulatedPartition(0);
         copy.state = Migration.restoreState(0, chunks);
         copy.formatVersion = formatVersion;

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ public final class SimulatedMachine {
     private @Nullable SimulatedDisk disk;
     private @Nullable Runnable shutdownHook;
     private boolean shuttingDown;
+    private VersionRange installedVersions = VersionRange.BUILD;
 
     /** {@code program} runs on a thread of each new process. */
     public SimulatedMachine(
@@ -50,11 +52,17 @@ public final class SimulatedMachine {
         return requireNonNull(disk);
     }
 
+    /** Makes later processes those of a release that supports {@code versions}. */
+    public void installRelease(VersionRange versions) {
+        installedVersions = versions;
+    }
+
     /** Starts a process, unless one is running. */
     public void start() {
         if (!isRunning()) {
             simulation.log("node %d starts", nodeId);
             process = new SimulatedProcess(simulation, nodeId);
+            process.versionRange = installedVersions;
             disk = new SimulatedDisk(simulation, process, storedFiles);
             process.startVirtualThread(() -> program.accept(this));
         }

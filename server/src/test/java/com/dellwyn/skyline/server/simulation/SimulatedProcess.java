@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.simulation;
 
 import com.dellwyn.skyline.server.runtime.EpochClock;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
@@ -52,6 +53,8 @@ public final class SimulatedProcess implements NodeRuntime {
     /** The part of the running thread's cost that {@link #getThreadCpuNs} has not reported. */
     private long unreportedCostNs;
 
+    VersionRange versionRange = VersionRange.BUILD;
+
     private boolean alive = true;
     private boolean paused;
 
@@ -68,6 +71,11 @@ public final class SimulatedProcess implements NodeRuntime {
 
     public Simulation getSimulation() {
         return simulation;
+    }
+
+    @Override
+    public VersionRange getVersionRange() {
+        return versionRange;
     }
 
     public void shiftWallClock(Duration offset) {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.dellwyn.skyline.server.launch.LoopbackPorts;
 import com.dellwyn.skyline.server.proto.HandshakeGrpc;
 import com.dellwyn.skyline.server.proto.IdentityRequest;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.dellwyn.skyline.server.security.Credentials;
 import com.dellwyn.skyline.server.security.PeerTls;
 import com.dellwyn.skyline.server.security.TlsFiles;
@@ -33,6 +34,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class PeerNetworkTest {
     private static final int SERVER_ID = 1;
@@ -88,12 +91,12 @@ final class PeerNetworkTest {
 
     @Test
     void refusesAnotherClusterIdButAnswersItsHandshake() throws IOException {
-        serveHealth(createNetwork(SERVER_ID, "0.2.0", "protocol 2", "new"));
-        PeerNetwork foreign = createNetwork(2, "0.2.0", "protocol 2", "old");
+        serveHealth(createNetwork(SERVER_ID, VersionRange.BUILD, 0, "new"));
+        PeerNetwork foreign = createNetwork(2, VersionRange.BUILD, 0, "old");
 
         assertThatThrownBy(() -> callNode(foreign, SERVER_ID))
                 .hasMessageContaining("Node 1 of cluster id new refuses node 2 of cluster id old");
-        assertThatThrownBy(() -> callNode(createNetwork(2, "0.2.0", "protocol 2", ""), SERVER_ID))
+        assertThatThrownBy(() -> callNode(createNetwork(2, VersionRange.BUILD, 0, ""), SERVER_ID))
                 .hasMessageContaining("Node 2 has not joined");
         assertThat(HandshakeGrpc.newBlockingStub(foreign.getChannel(SERVER_ID, PeerChannels.Lane.REQUESTS))
                         .getIdentity(IdentityRequest.getDefaultInstance())
@@ -101,20 +104,32 @@ final class PeerNetworkTest {
                 .isEqualTo("new");
     }
 
-    @Test
-    void refusesAnotherProtocolAndNamesBothVersions() throws IOException {
-        serveHealth(createNetwork(SERVER_ID, "0.2.0", "protocol 2", "id"));
+    @ParameterizedTest
+    @CsvSource({"7, 7, 7", "7, 8, 7", "7, 8, 8", "8, 9, 0"})
+    void acceptsANodeIfBothSupportTheActiveVersions(int minVersion, int maxVersion, int activeVersion)
+            throws IOException {
+        serveHealth(createNetwork(SERVER_ID, new VersionRange(7, 8), activeVersion == 0 ? 8 : 7, "id"));
 
-        assertThat(callNode(createNetwork(2, "0.2.1", "protocol 2", "id"), SERVER_ID))
+        assertThat(callNode(createNetwork(2, new VersionRange(minVersion, maxVersion), activeVersion, "id"), SERVER_ID))
                 .isEqualTo(ServingStatus.SERVING);
-        assertThatThrownBy(() -> callNode(createNetwork(2, "0.3.0", "protocol 3", "id"), SERVER_ID))
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 7, 7, 7", "8, 7, 7, 0", "7, 8, 9, 8", "8, 8, 9, 9", "7, 0, 0, 0"})
+    void refusesAnotherNodeAndNamesTheVersionsOfBoth(
+            int serverVersion, int minVersion, int maxVersion, int activeVersion) throws IOException {
+        serveHealth(createNetwork(SERVER_ID, new VersionRange(7, 8), serverVersion, "id"));
+        VersionRange versions = new VersionRange(minVersion, maxVersion);
+
+        assertThatThrownBy(() -> callNode(createNetwork(2, versions, activeVersion, "id"), SERVER_ID))
                 .hasMessageContaining(
-                        "Node 1 of version 0.2.0 (protocol 2) refuses node 2 of version 0.3.0 (protocol 3)");
+                        "Node 1 of release r8 (cluster versions 7 to 8, active %d) refuses node 2 of release r%d (%s, active %d)",
+                        serverVersion, maxVersion, versions, activeVersion);
     }
 
     @Test
-    void refusesTheHeadersOfTheFirstRelease() throws IOException {
-        serveHealth(createNetwork(SERVER_ID, "0.2.0", "protocol 2", "id"));
+    void refusesACallWithoutACaller() throws IOException {
+        serveHealth(createNetwork(SERVER_ID, VersionRange.BUILD, 0, "id"));
         Metadata headers = new Metadata();
         headers.put(Metadata.Key.of("skyline-target", Metadata.ASCII_STRING_MARSHALLER), "node 1 of cluster test");
         ManagedChannel channel = Grpc.newChannelBuilder(address, InsecureChannelCredentials.create())
@@ -123,7 +138,7 @@ final class PeerNetworkTest {
                 .build();
         try {
             assertThatThrownBy(() -> HealthGrpc.newBlockingStub(channel).check(HealthCheckRequest.getDefaultInstance()))
-                    .hasMessageContaining("version 0.2.0 (protocol 2) refuses a node of version 0.1.0");
+                    .hasMessageContaining("does not name its caller");
         } finally {
             channel.shutdownNow();
         }
@@ -261,8 +276,10 @@ final class PeerNetworkTest {
         return createNetwork(PeerIdentity.createUnbound(clusterName, SERVER_ID), tls);
     }
 
-    private PeerNetwork createNetwork(int nodeId, String buildVersion, String protocol, String clusterId) {
-        return createNetwork(new PeerIdentity("test", nodeId, buildVersion, protocol, () -> clusterId), null);
+    private PeerNetwork createNetwork(int nodeId, VersionRange versions, int activeVersion, String clusterId) {
+        return createNetwork(
+                new PeerIdentity("test", nodeId, "r" + versions.max(), versions, () -> activeVersion, () -> clusterId),
+                null);
     }
 
     private PeerNetwork createNetwork(PeerIdentity identity, TlsFiles tls) {

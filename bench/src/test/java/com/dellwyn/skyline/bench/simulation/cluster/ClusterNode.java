@@ -59,7 +59,8 @@ final class ClusterNode {
         views = new ViewStore(
                 config.getDataDirectory(),
                 config.getNodeId(),
-                config.getSettings().getPartitionCount());
+                config.getSettings().getPartitionCount(),
+                process.getVersionRange());
         ControlOptions options = config.toControlOptions();
         ProcessFence fence = new ProcessFence(options, views, process.createUniqueId());
         environment = new NodeEnvironment(

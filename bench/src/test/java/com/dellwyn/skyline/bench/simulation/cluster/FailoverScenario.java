@@ -1,21 +1,29 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.api.FinalizeUpgradeResponse;
 import com.dellwyn.skyline.bench.fault.FaultKind;
 import com.dellwyn.skyline.bench.history.Impact;
 import com.dellwyn.skyline.bench.history.ImpactMeter;
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Injects one fault of {@code bench --fault} into a cluster, checks the history, and measures the fault's {@link Impact} on
  * all clients, those of the failed gateway included. Unlike {@link SingleEventScenario}, it exempts nothing.
  */
 final class FailoverScenario {
+    /** Its version differs from this build's only in the number, which this build refuses. */
+    static final VersionRange NEXT_RELEASE = new VersionRange(VersionRange.BUILD.max(), VersionRange.BUILD.max() + 1);
+
     static final Duration SYNC_DELAY = Duration.ofSeconds(1);
     static final Duration SITE_ROUND_TRIP = Duration.ofMillis(30);
 
@@ -33,6 +41,7 @@ final class FailoverScenario {
 
     private final Simulation simulation;
     private final FaultKind kind;
+    private long faultNs;
     private List<RetryingWriter> writers = List.of();
 
     FailoverScenario(Simulation simulation, FaultKind kind, int nodeCount, Violations violations) {
@@ -47,9 +56,13 @@ final class FailoverScenario {
 
     Impact runPhases() {
         startLoad();
-        long faultNs = simulation.getTimeNs();
         injectFault(simulation.drawElement(run.cluster.machines));
         healFault();
+        return finishRun();
+    }
+
+    /** Waits for the recovery, stops the load and checks the history. */
+    Impact finishRun() {
         run.awaitRecovery();
         writers.forEach(RetryingWriter::stop);
         long endNs = simulation.getTimeNs();
@@ -71,6 +84,7 @@ final class FailoverScenario {
                 .map(watcher -> new RetryingWriter(run, watcher))
                 .toList();
         simulation.runFor(WARMUP.plus(simulation.drawDuration(1, 5_000)));
+        faultNs = simulation.getTimeNs();
     }
 
     /** Returns when the fault has lasted its time, and leaves it in force. */
@@ -92,7 +106,11 @@ final class FailoverScenario {
                 () -> run.cluster.machines.stream()
                         .filter(machine -> getSite(machine.getNodeId()).equals(getSite(victim.getNodeId())))
                         .forEach(machine -> machine.stop(true));
-            case UPGRADE -> () -> run.cluster.machines.forEach(this::restartNode);
+            case UPGRADE ->
+                () -> {
+                    installRelease(NEXT_RELEASE);
+                    assertThat(finalizeUpgrade().join().getActiveVersion()).isEqualTo(NEXT_RELEASE.max());
+                };
             default -> throw new IllegalArgumentException("the simulation has no fault " + kind);
         };
         injection.run();
@@ -102,6 +120,25 @@ final class FailoverScenario {
                     case SITE_LOSS -> SITE_LOSS_DURATION;
                     default -> FAULT_DURATION;
                 });
+    }
+
+    /** Restarts each node in turn with a release that supports {@code versions}. */
+    void installRelease(VersionRange versions) {
+        for (SimulatedMachine machine : run.cluster.machines) {
+            machine.installRelease(versions);
+            restartNode(machine);
+        }
+        // Snapshots are written meanwhile.
+        simulation.runFor(Duration.ofSeconds(2));
+    }
+
+    /** Runs until the returned future is complete. */
+    CompletableFuture<FinalizeUpgradeResponse> finalizeUpgrade() {
+        CompletableFuture<FinalizeUpgradeResponse> response =
+                run.cluster.getNode(1).agent.getAdmin().finalizeUpgrade();
+        simulation.requireWithin(
+                RECOVERY_TIMEOUT, Promise.RECOVERY.toString(), () -> response.isDone() ? null : "finalizing");
+        return response;
     }
 
     private void healFault() {
@@ -150,7 +187,7 @@ final class FailoverScenario {
     }
 
     /** Shuts the node down, and runs until a new process has replaced it and all nodes are ready. */
-    private void restartNode(SimulatedMachine machine) {
+    void restartNode(SimulatedMachine machine) {
         SimulatedProcess oldProcess = machine.getProcess();
         machine.restart();
         simulation.requireWithin(

@@ -69,6 +69,8 @@ public final class Planner {
                 .setFormatVersion(FORMAT_VERSION)
                 .setClusterId(clusterId)
                 .setVersion(1)
+                .setActiveVersion(
+                        members.stream().mapToInt(Member::getMaxVersion).min().orElseThrow())
                 .setInitializing(true)
                 .setSingleNode(members.size() == 1)
                 .addAllMembers(members)

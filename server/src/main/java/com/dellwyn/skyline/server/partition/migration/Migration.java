@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.Snapshots;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import java.util.List;
 
 /** Opens the stored data of a partition in any format. Every method throws IllegalArgumentException for malformed input. */
@@ -19,10 +20,14 @@ public final class Migration {
     }
 
     public static PartitionState restoreState(int partition, List<byte[]> chunks) {
-        SnapshotHeader header = Snapshots.parseHeader(partition, chunks);
+        return restoreState(partition, chunks, VersionRange.BUILD.max());
+    }
+
+    public static PartitionState restoreState(int partition, List<byte[]> chunks, int maxVersion) {
+        SnapshotHeader header = Snapshots.parseHeader(partition, chunks, maxVersion);
         int version = header.getFormatVersion();
         return version > FrozenRules.LAST_VERSION
-                ? Snapshots.restoreState(partition, chunks)
+                ? Snapshots.restoreState(partition, chunks, maxVersion)
                 : Snapshots.restoreState(
                         createState(partition),
                         header,
@@ -32,7 +37,11 @@ public final class Migration {
     }
 
     public static Command parseCommand(byte[] entry) {
-        Command command = Formats.parseCommand(entry);
+        return parseCommand(entry, VersionRange.BUILD.max());
+    }
+
+    public static Command parseCommand(byte[] entry, int maxVersion) {
+        Command command = Formats.parseCommand(entry, maxVersion);
         if (command.getFormatVersion() <= FrozenRules.LAST_VERSION) {
             checkArgument(
                     command.getUpdates().getBatchesList().stream()

@@ -63,7 +63,7 @@ public final class CurrentRules implements FormatRules {
     @Override
     public FormatRules startEntry(Command entry, long previousAgeMs) {
         checkArgument(
-                entry.getFormatVersion() == Formats.VERSION,
+                entry.getFormatVersion() >= Formats.VERSION,
                 "log entry has format_version %s, but follows one with %s",
                 entry.getFormatVersion(),
                 Formats.VERSION);
@@ -199,7 +199,9 @@ public final class CurrentRules implements FormatRules {
 
     @Override
     public void saveTo(SnapshotHeader.Builder header) {
-        header.setFormatVersion(Formats.VERSION).getSendTimesBuilder().setHighestClockMs(highestClockMs);
+        header.setFormatVersion(Math.max(Formats.VERSION, state.getRestarts().getFormatVersion()))
+                .getSendTimesBuilder()
+                .setHighestClockMs(highestClockMs);
         HashedRemovals.saveTimes(hashedRemovals.timesMsByHash(), header.getDirectoryBuilder());
     }
 

@@ -13,6 +13,7 @@ import com.dellwyn.skyline.server.proto.partition.RestoredRow;
 import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -20,7 +21,7 @@ import java.util.List;
 
 /** Parses and checks log entries and rows. Every method throws IllegalArgumentException for malformed input. */
 public final class Formats {
-    /** The version in which log entries and snapshots are written. The package {@code migration} reads the earlier ones. */
+    /** The first cluster version with the current layout of log entries and snapshots. The package {@code migration} reads the earlier ones. */
     public static final int VERSION = 7;
 
     /** Leaves room for later versions below the overflow. */
@@ -29,9 +30,13 @@ public final class Formats {
     private Formats() {}
 
     public static Command parseCommand(byte[] entry) {
+        return parseCommand(entry, VersionRange.BUILD.max());
+    }
+
+    public static Command parseCommand(byte[] entry, int maxVersion) {
         try {
             Command command = Command.parseFrom(entry);
-            checkVersion("log entry", command.getFormatVersion());
+            checkVersion("log entry", command.getFormatVersion(), maxVersion);
             checkCommand(command);
             return command;
         } catch (InvalidProtocolBufferException exception) {
@@ -39,13 +44,13 @@ public final class Formats {
         }
     }
 
-    static void checkVersion(String subject, int version) {
+    static void checkVersion(String subject, int version, int maxVersion) {
         checkArgument(
-                version >= 1 && version <= VERSION,
+                version >= 1 && version <= maxVersion,
                 "%s has format_version %s, but this build reads 1 to %s",
                 subject,
                 version,
-                VERSION);
+                maxVersion);
     }
 
     /** Checks everything that {@link PartitionState#apply} relies on. */
@@ -55,7 +60,7 @@ public final class Formats {
             case UPDATES -> command.getUpdates().getBatchesList().forEach(Formats::checkBatch);
             case ADOPT -> {
                 // A proposal has no version yet. The migration checks the rows of earlier formats.
-                if (command.getFormatVersion() == 0 || command.getFormatVersion() == VERSION) {
+                if (command.getFormatVersion() == 0 || command.getFormatVersion() >= VERSION) {
                     checkTruckRows(command.getAdopt().getTrucks());
                 }
                 command.getAdopt().getEndedHoldsList().forEach(EndedHolds::checkIds);

@@ -31,7 +31,7 @@ public final class Restarts {
     private long unskippedMs;
 
     /** The format of the last entry. A leader serves no state of an earlier one, so its first entry must upgrade that. */
-    private int formatVersion = Formats.VERSION;
+    private volatile int formatVersion = Formats.VERSION;
 
     Restarts() {}
 
@@ -53,7 +53,7 @@ public final class Restarts {
             minSequence = Math.max(minSequence, Sequences.computeRecoverySequence(nowMs));
         } else if (sequence == 0
                 || ((hasLed || elapsedMs <= Sequences.MIN_RESTART_MS)
-                        && formatVersion == Formats.VERSION
+                        && formatVersion >= Formats.VERSION
                         && !Sequences.isBaseFull(sequence)
                         && !Sequences.lacksBase(sequence))) {
             return Optional.empty();
@@ -138,6 +138,11 @@ public final class Restarts {
     /** Thread-safe. */
     public List<SequenceGap> listGaps() {
         return state.getGapsList();
+    }
+
+    /** Returns the format of the last entry. Thread-safe. */
+    public int getFormatVersion() {
+        return formatVersion;
     }
 
     /** Thread-safe. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -45,16 +46,20 @@ public final class Snapshots {
 
     /** Returns the state that {@code chunks} hold in the current format, or throws IllegalArgumentException. */
     public static PartitionState restoreState(int partition, List<byte[]> chunks) {
-        SnapshotHeader header = parseHeader(partition, chunks);
-        Formats.checkRange("format_version", header.getFormatVersion(), Formats.VERSION, Formats.VERSION);
+        return restoreState(partition, chunks, VersionRange.BUILD.max());
+    }
+
+    public static PartitionState restoreState(int partition, List<byte[]> chunks, int maxVersion) {
+        SnapshotHeader header = parseHeader(partition, chunks, maxVersion);
+        Formats.checkRange("format_version", header.getFormatVersion(), Formats.VERSION, maxVersion);
         return restoreState(
                 new PartitionState(partition), header, chunks, Formats::checkTruckRows, ByteString::toByteArray);
     }
 
-    public static SnapshotHeader parseHeader(int partition, List<byte[]> chunks) {
+    public static SnapshotHeader parseHeader(int partition, List<byte[]> chunks, int maxVersion) {
         checkArgument(!chunks.isEmpty(), "snapshot of partition %s has no header", partition);
         SnapshotHeader header = parseChunk(SnapshotHeader.parser(), chunks.getFirst());
-        Formats.checkVersion("snapshot", header.getFormatVersion());
+        Formats.checkVersion("snapshot", header.getFormatVersion(), maxVersion);
         return header;
     }
 
