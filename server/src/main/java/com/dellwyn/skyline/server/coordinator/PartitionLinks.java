@@ -21,7 +21,6 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -32,12 +31,6 @@ import org.jspecify.annotations.Nullable;
  * another, or its source has closed no recent epoch, all replicas of that partition are probed and compared. Thread-safe.
  */
 final class PartitionLinks {
-    /** A gateway repeats its request several times within this time. */
-    private static final long PROBE_VALIDITY_NS = TimeUnit.MILLISECONDS.toNanos(600);
-
-    /** After an isolation, the gateways return their queries to the zones' owners within this time. */
-    private static final long ISOLATION_VALIDITY_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
-
     /** A source that has closed no epoch for this many ticks is compared with the other replicas. */
     private static final int MAX_SILENT_TICKS = 3;
 
@@ -58,8 +51,6 @@ final class PartitionLinks {
         }
     }
 
-    private record FailedProbe(List<Integer> nodeIds, long timeNs) {}
-
     private final int localNodeId;
     private final Supplier<ClusterView> views;
     private final Counter switchCounter;
@@ -72,9 +63,7 @@ final class PartitionLinks {
     private final Map<ZoneFeed, List<Source>> sourcesByZone = new LinkedHashMap<>();
     private final Map<Integer, ReplicaComparison> comparisons = new HashMap<>();
     private final Set<Integer> nodeIds = new HashSet<>();
-    private volatile @Nullable FailedProbe latestFailure;
     private long viewVersion = -1;
-    private long isolationEndNs;
 
     PartitionLinks(ZoneServices services, ScheduledExecutorService timer) {
         this.timer = timer;
@@ -83,42 +72,11 @@ final class PartitionLinks {
         runtime = services.runtime();
         channels = services.channels();
         switchCounter = services.meters().counter("skyline.candidate.source.changes");
-        isolationEndNs = runtime.getMonotonicNs();
         TaskGuard.repeatWhile(
                 timer,
                 () -> runtime.getTickSchedule().getEpochTick().computeDelayNanos(runtime),
                 () -> true,
                 this::reviewSources);
-    }
-
-    /** Returns those of {@code leaderIds} that are unreachable, and probes their links. Call it repeatedly while cuts lag. */
-    List<Integer> probeNodes(List<Integer> leaderIds) {
-        long nowNs = runtime.getMonotonicNs();
-        List<Integer> unreachableIds =
-                leaderIds.stream().filter(channels.getLiveness()::isUnreachable).toList();
-        if (!unreachableIds.isEmpty()) {
-            latestFailure = new FailedProbe(unreachableIds, nowNs);
-        }
-        return unreachableIds;
-    }
-
-    /** Returns the leaders that a gateway has recently reached, and this node has not. */
-    List<Integer> listUnreachableLeaderIds() {
-        FailedProbe failure = latestFailure;
-        return failure != null && runtime.getMonotonicNs() - failure.timeNs() < PROBE_VALIDITY_NS
-                ? failure.nodeIds()
-                : List.of();
-    }
-
-    /** Returns whether this or a recent call found that {@code localNodeId} reaches none of two or more partition nodes. */
-    synchronized boolean checkIsolation(int localNodeId) {
-        long nowNs = runtime.getMonotonicNs();
-        List<Integer> peerIds =
-                nodeIds.stream().filter(nodeId -> nodeId != localNodeId).toList();
-        if (peerIds.size() >= 2 && peerIds.stream().allMatch(channels.getLiveness()::isUnreachable)) {
-            isolationEndNs = nowNs + ISOLATION_VALIDITY_NS;
-        }
-        return nowNs - isolationEndNs < 0;
     }
 
     NodeRuntime getRuntime() {

@@ -141,10 +141,10 @@ final class PeerVerifier implements ServerInterceptor {
 
     /** A node without a view needs only some common version. */
     private boolean isCompatible(NodeIdentity caller) {
-        VersionRange common = new VersionRange(
-                Math.max(caller.getMinVersion(), identity.versions().min()),
-                Math.min(caller.getMaxVersion(), identity.versions().max()));
-        return common.min() <= common.max()
+        int minVersion = Math.max(caller.getMinVersion(), identity.versions().min());
+        int maxVersion = Math.min(caller.getMaxVersion(), identity.versions().max());
+        VersionRange common = new VersionRange(minVersion, maxVersion);
+        return minVersion <= maxVersion
                 && IntStream.of(
                                 caller.getActiveVersion(),
                                 identity.activeVersion().getAsInt())
