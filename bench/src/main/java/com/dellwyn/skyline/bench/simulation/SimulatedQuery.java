@@ -42,7 +42,7 @@ public final class SimulatedQuery implements AnswerSink {
     }
 
     /** With {@code isPrivate}, the query applies the filters of {@code request}. Otherwise the zone does. */
-    SimulatedQuery(Zone zone, Subscribe request, boolean isPrivate) {
+    public SimulatedQuery(Zone zone, Subscribe request, boolean isPrivate) {
         this(request, isPrivate, query -> zone.openQueries(List.of(query)), zone::moveQuery, zone::closeQuery);
     }
 

@@ -2,6 +2,9 @@ package com.dellwyn.skyline.bench.transport;
 
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.api.json.JsonReader;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -9,6 +12,7 @@ import com.google.protobuf.util.JsonFormat;
 
 /** Conversions between the two messages that describe a query, and to and from JSON. */
 public final class Requests {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final JsonFormat.Printer PRINTER =
             JsonFormat.printer().preservingProtoFieldNames().omittingInsignificantWhitespace();
 
@@ -34,9 +38,8 @@ public final class Requests {
 
     static <B extends Message.Builder> B parseJson(String json, B builder) {
         try {
-            JsonFormat.parser().merge(json, builder);
-            return builder;
-        } catch (InvalidProtocolBufferException e) {
+            return JsonReader.mergeObject(MAPPER.readTree(json), builder);
+        } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("response is malformed: " + e.getMessage(), e);
         }
     }

@@ -40,7 +40,7 @@ final class FleetLabels {
     /** Gives the query with {@code index} the filter of the workload's variants, if it has one. */
     static void setFilter(Workload workload, long index, Subscribe.Builder query) {
         var random = new SplittableRandom(workload.seed() * 1_000_003 + index);
-        if (workload.hasVariant(Variant.PRIVATE_FILTERS) && index % PRIVATE_INTERVAL == 0) {
+        if (workload.hasVariant(Variant.PRIVATE_FILTERS) && index % PRIVATE_INTERVAL == 4) {
             int length = (int) Math.round(10 * Math.pow(MAX_LIST_LENGTH / 10.0, random.nextDouble()));
             query.setMaxDistanceMiles(random.nextInt(50, 151))
                     .getExcludeCarriersBuilder()

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class TruckSelector {
     public static final TruckSelector ALL = new TruckSelector("", List.of(), null, List.of());
 
+    /** In the key of a zone, this may precede the text. It changes only how the zone is placed. */
+    public static final String WHOLE_FACE_PREFIX = " *";
+
     private static final int FIXED_BYTES = 400;
     private static final int BYTES_PER_NAME = 80;
 
@@ -61,6 +64,9 @@ public final class TruckSelector {
     public static TruckSelector parse(String text) {
         if (text.isEmpty()) {
             return ALL;
+        }
+        if (text.startsWith(WHOLE_FACE_PREFIX)) {
+            return parse(text.substring(WHOLE_FACE_PREFIX.length()));
         }
         int offset = text.contains(" ") ? text.indexOf(' ') : text.length();
         String equipment = text.substring(0, offset);

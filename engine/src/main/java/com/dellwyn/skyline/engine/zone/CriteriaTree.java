@@ -13,7 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A k-d tree of trucks, divided first by position and then by criteria. A change never divides a leaf, and only widens the bounds
+ * A k-d tree of trucks, divided by position down to the size of a city, and then also by criteria. A change never divides a leaf, and only widens the bounds
  * of nodes, so the tree is built again once many trucks have changed their leaves. Searches may be concurrent.
  */
 final class CriteriaTree {
@@ -24,7 +24,10 @@ final class CriteriaTree {
     private static final int SAMPLE_SIZE = 31;
     private static final int AXIS_COUNT = 3;
 
-    /** Nodes that are smaller or narrower than this are divided by criteria. */
+    /** The criteria by which the levels of a city divide in turn. -1 stands for the widest axis. */
+    private static final int[] TURNS = {-1, -1, 0, -1, -1, 1, 2};
+
+    /** Nodes that are larger and wider than this are divided only by position. */
     private static final int MIN_SPATIAL_SIZE = 2_048;
 
     private static final float MIN_SPATIAL_EXTENT = (float) (100 / Point.EARTH_RADIUS_MILES);
@@ -42,7 +45,7 @@ final class CriteriaTree {
         /** Only slots without these bits are selected, which makes a sample. */
         int slotMask();
 
-        void onTruck(int slot);
+        void onTruck(int slot, long criteria, float minChord, float maxChord);
     }
 
     private static final class Node {
@@ -198,14 +201,12 @@ final class CriteriaTree {
                 float chord =
                         origin.computeChord(node.balls[4 * row], node.balls[4 * row + 1], node.balls[4 * row + 2]);
                 float radius = node.balls[4 * row + 3] + Ball.MARGIN;
-                if (search.maySelect(criteria, criteria, chord - radius, chord + radius)) {
-                    search.onTruck(node.slots[row]);
-                }
+                search.onTruck(node.slots[row], criteria, chord - radius, chord + radius);
             }
         }
     }
 
-    private void divideNode(Node node, int criterion) {
+    private void divideNode(Node node, int turn) {
         if (node.size <= MAX_LEAF_SIZE) {
             return;
         }
@@ -213,19 +214,19 @@ final class CriteriaTree {
         axis = node.getExtent(2) > node.getExtent(axis) ? 2 : axis;
         if (node.size >= MIN_SPATIAL_SIZE && node.getExtent(axis) > MIN_SPATIAL_EXTENT) {
             // The middle separates a city from the land around it, where the median would divide the city.
-            if (tryDivide(node, axis, node.box[axis] + node.getExtent(axis) / 2, criterion)) {
+            if (tryDivide(node, axis, node.box[axis] + node.getExtent(axis) / 2, turn)) {
                 return;
             }
         }
-        for (int index = criterion; index < criterion + Criteria.COUNT; index++) {
-            int dimension = AXIS_COUNT + index % Criteria.COUNT;
+        for (int index = turn; index < turn + TURNS.length; index++) {
+            int criterion = TURNS[index % TURNS.length];
+            int dimension = criterion < 0 ? axis : AXIS_COUNT + criterion;
             float median = estimateMedian(node, dimension);
-            if (tryDivide(node, dimension, median, index + 1) || tryDivide(node, dimension, median + 1, index + 1)) {
+            if (tryDivide(node, dimension, median, index + 1)
+                    || tryDivide(node, dimension, Math.nextUp(median), index + 1)) {
                 return;
             }
         }
-        // All trucks have equal criteria.
-        var _ = tryDivide(node, axis, estimateMedian(node, axis), criterion);
     }
 
     private static float estimateMedian(Node node, int dimension) {
@@ -239,7 +240,7 @@ final class CriteriaTree {
     }
 
     /** Returns false, and changes nothing, if a child would be empty. */
-    private boolean tryDivide(Node node, int dimension, float splitValue, int nextCriterion) {
+    private boolean tryDivide(Node node, int dimension, float splitValue, int nextTurn) {
         int lowCount = 0;
         for (int row = 0; row < node.size; row++) {
             lowCount += getValue(dimension, node.criteria[row], node.getBall(row)) < splitValue ? 1 : 0;
@@ -261,8 +262,8 @@ final class CriteriaTree {
         node.dimension = dimension;
         node.splitValue = splitValue;
         node.children = children;
-        divideNode(children[0], nextCriterion);
-        divideNode(children[1], nextCriterion);
+        divideNode(children[0], nextTurn);
+        divideNode(children[1], nextTurn);
         return true;
     }
 

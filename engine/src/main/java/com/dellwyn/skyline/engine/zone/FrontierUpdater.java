@@ -20,6 +20,9 @@ final class FrontierUpdater {
     /** Neighbours in the tree mostly have the same few witnesses. */
     private static final int RECENT_WITNESS_COUNT = 4;
 
+    /** A scan of a larger frontier costs more than the nodes that it prunes. */
+    private static final int MAX_NODE_SCAN_SIZE = 256;
+
     /** A truck that a batch has added or changed. */
     record Arrival(int slot, long criteria, Ball ball) {}
 
@@ -121,9 +124,11 @@ final class FrontierUpdater {
 
     /** Tests what needs no read of a truck. */
     private boolean mayBeUncovered(long criteria, float minChord) {
-        return minChord <= origin.radius()
-                && Criteria.isNoWorse(criteria, parameters.worstCriteria())
-                && !hasWitness(criteria, toSquaredChord(minChord));
+        return isAdmitted(criteria, minChord) && !hasWitness(criteria, toSquaredChord(minChord));
+    }
+
+    private boolean isAdmitted(long criteria, float minChord) {
+        return minChord <= origin.radius() && Criteria.isNoWorse(criteria, parameters.worstCriteria());
     }
 
     private void offerTruck(int slot) {
@@ -233,11 +238,13 @@ final class FrontierUpdater {
     private final class UncoveredSearch implements CriteriaTree.Search {
         private final long bestCriteria;
         private final int slotMask;
+        private final boolean scansForNodes;
         private final float lowChord;
         private final float highChord;
 
         UncoveredSearch(long bestCriteria, long lowSquaredChord, long highSquaredChord, int slotMask) {
             this.slotMask = slotMask;
+            scansForNodes = frontier.size <= MAX_NODE_SCAN_SIZE;
             this.bestCriteria = bestCriteria;
             lowChord = (float) (Math.sqrt((double) lowSquaredChord) / Point.EARTH_RADIUS_CM);
             highChord = (float) (Math.sqrt((double) highSquaredChord) / Point.EARTH_RADIUS_CM);
@@ -260,15 +267,24 @@ final class FrontierUpdater {
 
         @Override
         public boolean maySelect(long best, long worst, float minChord, float maxChord) {
-            return Criteria.isNoWorse(bestCriteria, worst)
-                    && minChord <= highChord
-                    && maxChord >= lowChord
-                    && mayBeUncovered(Criteria.selectWorst(best, bestCriteria), minChord);
+            if (!Criteria.isNoWorse(bestCriteria, worst) || !overlapsRing(minChord, maxChord)) {
+                return false;
+            }
+            long criteria = Criteria.selectWorst(best, bestCriteria);
+            return scansForNodes
+                    ? mayBeUncovered(criteria, minChord)
+                    : isAdmitted(criteria, minChord) && !hasRecentWitness(criteria, toSquaredChord(minChord));
         }
 
         @Override
-        public void onTruck(int slot) {
-            offerTruck(slot);
+        public void onTruck(int slot, long criteria, float minChord, float maxChord) {
+            if (overlapsRing(minChord, maxChord) && !isListed.get(slot) && mayBeUncovered(criteria, minChord)) {
+                offerTruck(slot);
+            }
+        }
+
+        private boolean overlapsRing(float minChord, float maxChord) {
+            return minChord <= highChord && maxChord >= lowChord;
         }
     }
 }

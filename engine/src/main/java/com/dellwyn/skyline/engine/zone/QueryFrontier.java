@@ -1,25 +1,17 @@
 package com.dellwyn.skyline.engine.zone;
 
-import static com.dellwyn.skyline.engine.geometry.Species.LONGS;
-
 import com.dellwyn.skyline.engine.model.Criteria;
 import java.util.Arrays;
 import java.util.BitSet;
-import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
 
 /**
  * The trucks that have no witness for one query, as unordered rows. Invariant between batches: every truck that the query selects,
  * that its limits admit and that has a fix within its radius has a row, or has a witness that has one.
  *
- * <p>Distances are exact squared chords from the pickup. The rows after the last have {@link #NO_CHORD} as both distances, so
- * the scans need no tail.
+ * <p>Distances are exact squared chords from the pickup.
  */
 final class QueryFrontier {
     static final int BYTES_PER_ROW = 36;
-
-    private static final long NO_CHORD = Long.MAX_VALUE;
 
     int size;
     int[] slots = {};
@@ -33,7 +25,7 @@ final class QueryFrontier {
     /** Returns the new row, whose value is 0. */
     int addRow(int slot, long truckCriteria, long nearChord, long farChord) {
         if (size == slots.length) {
-            resizeColumns(size + size / 4 + 1);
+            resizeColumns(size + size / 4 + 8);
         }
         slots[size] = slot;
         criteria[size] = truckCriteria;
@@ -51,8 +43,6 @@ final class QueryFrontier {
         nearChords[row] = nearChords[size];
         farChords[row] = farChords[size];
         values[row] = values[size];
-        nearChords[size] = NO_CHORD;
-        farChords[size] = NO_CHORD;
     }
 
     void trimIfSparse() {
@@ -63,8 +53,7 @@ final class QueryFrontier {
 
     /** Returns whether {@code row} dominates every fix from {@code nearChord} on of a truck with {@code truckCriteria}. */
     boolean isWitness(int row, long truckCriteria, long nearChord) {
-        return Criteria.isNoWorse(criteria[row], truckCriteria)
-                && (farChords[row] < nearChord || (farChords[row] == nearChord && criteria[row] != truckCriteria));
+        return dominates(criteria[row], farChords[row], truckCriteria, nearChord);
     }
 
     /** Returns a row for which {@link #isWitness} holds, or -1. */
@@ -79,14 +68,13 @@ final class QueryFrontier {
 
     /** Returns the least far distance of the rows that are no worse than {@code truckCriteria}, or {@link Long#MAX_VALUE}. */
     long findMinFarChord(long truckCriteria) {
-        LongVector guarded = LongVector.broadcast(LONGS, truckCriteria | Criteria.GUARDS);
-        LongVector least = LongVector.broadcast(LONGS, NO_CHORD);
-        for (int row = 0; row < size; row += LONGS.length()) {
-            least = least.blend(
-                    least.min(LongVector.fromArray(LONGS, farChords, row)),
-                    hasAllGuards(guarded.sub(LongVector.fromArray(LONGS, criteria, row))));
+        long least = Long.MAX_VALUE;
+        for (int row = 0; row < size; row++) {
+            if (Criteria.isNoWorse(criteria[row], truckCriteria)) {
+                least = Math.min(least, farChords[row]);
+            }
         }
-        return least.reduceLanes(VectorOperators.MIN);
+        return least;
     }
 
     /** Adds to {@code markedSlots} the trucks of which a fix at {@code nearChord} with {@code rivalCriteria} dominates a fix. */
@@ -100,53 +88,32 @@ final class QueryFrontier {
     }
 
     private void markRows(long[] ownChords, long rivalCriteria, long rivalChord, BitSet markedSlots) {
-        for (int row = 0; row < size; row += LONGS.length()) {
-            LongVector costs = LongVector.fromArray(LONGS, criteria, row);
-            LongVector chords = LongVector.fromArray(LONGS, ownChords, row);
-            long lanes = hasAllGuards(costs.or(Criteria.GUARDS).sub(rivalCriteria))
-                    .and(isBeyond(chords, LongVector.broadcast(LONGS, rivalChord), costs, rivalCriteria))
-                    .toLong();
-            for (; lanes != 0 && row + Long.numberOfTrailingZeros(lanes) < size; lanes &= lanes - 1) {
-                markedSlots.set(slots[row + Long.numberOfTrailingZeros(lanes)]);
+        for (int row = 0; row < size; row++) {
+            if (dominates(rivalCriteria, rivalChord, criteria[row], ownChords[row])) {
+                markedSlots.set(slots[row]);
             }
         }
     }
 
     private int findRival(long[] rivalChords, int firstRow, long truckCriteria, long chord) {
-        LongVector guarded = LongVector.broadcast(LONGS, truckCriteria | Criteria.GUARDS);
-        LongVector chords = LongVector.broadcast(LONGS, chord);
-        long allowedLanes = -1L << (firstRow % LONGS.length());
-        for (int row = firstRow - firstRow % LONGS.length(); row < size; row += LONGS.length()) {
-            LongVector costs = LongVector.fromArray(LONGS, criteria, row);
-            long lanes = hasAllGuards(guarded.sub(costs))
-                            .and(isBeyond(chords, LongVector.fromArray(LONGS, rivalChords, row), costs, truckCriteria))
-                            .toLong()
-                    & allowedLanes;
-            if (lanes != 0) {
-                return row + Long.numberOfTrailingZeros(lanes);
+        for (int row = firstRow; row < size; row++) {
+            if (dominates(criteria[row], rivalChords[row], truckCriteria, chord)) {
+                return row;
             }
-            allowedLanes = -1;
         }
         return -1;
     }
 
-    private static VectorMask<Long> hasAllGuards(LongVector differences) {
-        return differences.and(Criteria.GUARDS).eq(Criteria.GUARDS);
+    private static boolean dominates(long rivalCriteria, long rivalChord, long ownCriteria, long ownChord) {
+        return Criteria.isNoWorse(rivalCriteria, ownCriteria)
+                && (rivalChord < ownChord || (rivalChord == ownChord && rivalCriteria != ownCriteria));
     }
 
-    /** With equal criteria, a fix at an equal distance is not dominated. */
-    private static VectorMask<Long> isBeyond(LongVector chords, LongVector rivalChords, LongVector costs, long other) {
-        return chords.sub(1, costs.eq(other)).compare(VectorOperators.GE, rivalChords);
-    }
-
-    private void resizeColumns(int minCapacity) {
-        int capacity = Math.ceilDiv(minCapacity, LONGS.length()) * LONGS.length();
+    private void resizeColumns(int capacity) {
         slots = Arrays.copyOf(slots, capacity);
         criteria = Arrays.copyOf(criteria, capacity);
         nearChords = Arrays.copyOf(nearChords, capacity);
         farChords = Arrays.copyOf(farChords, capacity);
         values = Arrays.copyOf(values, capacity);
-        Arrays.fill(nearChords, size, capacity, NO_CHORD);
-        Arrays.fill(farChords, size, capacity, NO_CHORD);
     }
 }

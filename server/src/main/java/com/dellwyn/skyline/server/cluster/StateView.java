@@ -252,6 +252,9 @@ public final class StateView implements ClusterView {
 
     @Override
     public ZoneRoute findZone(FacePoint pickup, String selector, int queryHash) {
+        if (FixedZones.isFixed(selector)) {
+            return createFixedRoute(FixedZones.createKey(pickup, selector));
+        }
         List<ZoneRoute> shardRoutes = getRoutes(zones.findLeaf(pickup));
         ZoneRoute route = shardRoutes.get(Math.floorMod(queryHash, shardRoutes.size()));
         return selector.isEmpty()
@@ -290,7 +293,13 @@ public final class StateView implements ClusterView {
 
     /** Returns the route of {@code zone} for the empty selector, if the zone is in the current map. */
     public Optional<ZoneRoute> findRoute(ZoneKey zone) {
-        return findLeaf(zone).map(leaf -> getRoutes(leaf).get(zone.getShard()));
+        return FixedZones.isFixed(zone.getSelector())
+                ? Optional.of(createFixedRoute(zone))
+                : findLeaf(zone).map(leaf -> getRoutes(leaf).get(zone.getShard()));
+    }
+
+    private ZoneRoute createFixedRoute(ZoneKey zone) {
+        return FixedZones.createRoute(zone, state.getMembersList(), getZoneReplicaCount());
     }
 
     private Optional<Leaf> findLeaf(ZoneKey zone) {
@@ -312,7 +321,11 @@ public final class StateView implements ClusterView {
 
     /** Returns the evaluators that the current map assigns to {@code zone}, whatever their health. */
     public List<Integer> findEvaluatorIds(ZoneKey zone) {
-        return findLeaf(zone).map(leaf -> leaf.getEvaluatorIds(zone.getShard())).orElse(List.of());
+        return FixedZones.isFixed(zone.getSelector())
+                ? createFixedRoute(zone).evaluatorIds()
+                : findLeaf(zone)
+                        .map(leaf -> leaf.getEvaluatorIds(zone.getShard()))
+                        .orElse(List.of());
     }
 
     /** An evaluator that is down or stopping counts as a fallback while the other one runs. */

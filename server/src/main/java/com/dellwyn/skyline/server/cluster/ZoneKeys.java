@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.cluster;
 
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.google.common.hash.Hashing;
@@ -57,6 +58,10 @@ public final class ZoneKeys {
 
     /** Returns {@code selector}, or a digest that identifies it if it is too long for a token, a load report or a log line. */
     public static String abbreviateSelector(String selector) {
+        if (selector.startsWith(TruckSelector.WHOLE_FACE_PREFIX)) {
+            return TruckSelector.WHOLE_FACE_PREFIX
+                    + abbreviateSelector(selector.substring(TruckSelector.WHOLE_FACE_PREFIX.length()));
+        }
         byte[] bytes = selector.getBytes(StandardCharsets.UTF_8);
         return bytes.length <= MAX_UNABBREVIATED_BYTES
                 ? selector

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.control.plan;
 
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.FixedZones;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
@@ -32,6 +33,9 @@ final class ZoneActivity {
                 .forEach(zone -> loadsByTile.put(ZoneKeys.getTile(zone), new ArrayList<>()));
         for (NodeReport report : observation.getLiveReports()) {
             for (ZoneLoad load : report.getZoneLoadsList()) {
+                if (FixedZones.isFixed(load.getZone().getSelector())) {
+                    continue;
+                }
                 if (load.getReady()) {
                     readyEvaluators.add(StateView.createAssignment(
                             load.getZone(), report.getMember().getNodeId()));

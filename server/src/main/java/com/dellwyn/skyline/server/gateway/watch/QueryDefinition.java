@@ -15,7 +15,8 @@ import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 
 /** A validated query. The factories throw INVALID_ARGUMENT. Its {@code spec} has the selector only if that is private. */
-record QueryDefinition(QuerySpec spec, TruckSelector selector, String selectorId, FacePoint pickup) {
+record QueryDefinition(
+        QuerySpec spec, TruckSelector selector, String selectorId, String zoneSelector, FacePoint pickup) {
     private static final double MIN_THRESHOLD = 1e-6;
 
     /** Exceeds half of the Earth's circumference. */
@@ -26,6 +27,7 @@ record QueryDefinition(QuerySpec spec, TruckSelector selector, String selectorId
                 spec.build(),
                 selector,
                 ZoneKeys.abbreviateSelector(selector.getText()),
+                selector.getText(),
                 FacePoint.fromE7(spec.getLatE7(), spec.getLonE7()));
     }
 
@@ -63,18 +65,24 @@ record QueryDefinition(QuerySpec spec, TruckSelector selector, String selectorId
         TruckSelector movedSelector = SelectorParser.applyMove(selector, move);
         return movedSelector.equals(selector)
                 ? new QueryDefinition(
-                        moved.build(), selector, selectorId, FacePoint.fromE7(moved.getLatE7(), moved.getLonE7()))
+                        moved.build(),
+                        selector,
+                        selectorId,
+                        zoneSelector,
+                        FacePoint.fromE7(moved.getLatE7(), moved.getLonE7()))
                 : new QueryDefinition(moved.clearSelector(), movedSelector);
     }
 
     /** See {@link SelectorQuota}. {@code equalSelector} replaces the selector. */
-    QueryDefinition withMethod(TruckSelector equalSelector, boolean isPrivate) {
+    QueryDefinition withMethod(TruckSelector equalSelector, String newZoneSelector) {
+        boolean isPrivate = newZoneSelector.equals(NearbyTrucks.SELECTOR);
         return new QueryDefinition(
                 spec.toBuilder()
                         .setSelector(isPrivate ? equalSelector.getText() : "")
                         .build(),
                 equalSelector,
                 selectorId,
+                newZoneSelector,
                 pickup);
     }
 
@@ -84,7 +92,7 @@ record QueryDefinition(QuerySpec spec, TruckSelector selector, String selectorId
 
     /** Returns the selector in the key of the query's zone. */
     String getZoneSelector() {
-        return isPrivate() ? NearbyTrucks.SELECTOR : selector.getText();
+        return zoneSelector;
     }
 
     boolean isAnsweredBy(ZoneKey zone) {

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.engine.model.NearbyTrucks;
 import com.dellwyn.skyline.engine.model.TruckSelector;
+import com.dellwyn.skyline.server.cluster.FixedZones;
 import com.dellwyn.skyline.server.model.LabelSamples;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.google.protobuf.ByteString;
@@ -41,7 +42,10 @@ final class SelectorQuota {
 
         int privateQueryCount;
         int sharedQueryCount;
-        boolean isShared;
+        /** The selector in the keys of its zones while it is shared. */
+        @Nullable
+        String sharedKey;
+
         long releasedNs;
 
         Usage(TruckSelector selector) {
@@ -90,7 +94,7 @@ final class SelectorQuota {
 
     private synchronized QueryDefinition admitQuery(QueryDefinition definition) {
         Usage usage = usages.get(definition.selector());
-        if (usage == null || !usage.isShared) {
+        if (usage == null || usage.sharedKey == null) {
             expireSharedSelectors();
         }
         if (usage == null) {
@@ -103,12 +107,21 @@ final class SelectorQuota {
         }
         if (isPrivate) {
             usage.privateQueryCount++;
-        } else {
-            usage.sharedQueryCount++;
-            usage.isShared = true;
+            return definition.withMethod(usage.selector, NearbyTrucks.SELECTOR);
+        }
+        usage.sharedQueryCount++;
+        if (usage.sharedKey == null) {
+            usage.sharedKey = createSharedKey(usage.selector);
             sharedUsages.put(usage.selector, usage);
         }
-        return definition.withMethod(usage.selector, isPrivate);
+        return definition.withMethod(usage.selector, usage.sharedKey);
+    }
+
+    /** Gateways may differ for a selector near the limit, which then has both kinds of zones. */
+    private String createSharedKey(TruckSelector selector) {
+        boolean usesZoneMap = TruckSelector.isEquipmentOnly(selector.getText())
+                || estimateTruckCount(selector, loads.get()) > FixedZones.MAX_TRUCK_COUNT;
+        return usesZoneMap ? selector.getText() : TruckSelector.WHOLE_FACE_PREFIX + selector.getText();
     }
 
     private boolean choosePrivate(QueryDefinition definition, Usage usage) {
@@ -118,7 +131,7 @@ final class SelectorQuota {
         if (mayBePrivate && definition.isPrivate()) {
             return true;
         }
-        if (usage.isShared) {
+        if (usage.sharedKey != null) {
             return false;
         }
         if (mayBePrivate && usage.selector.hasCarrierList() && usage.privateQueryCount < MAX_PRIVATE_QUERY_COUNT) {
@@ -146,12 +159,10 @@ final class SelectorQuota {
             return "the filter (%s) is new, but queries may use at most %d different filters in %d s"
                     .formatted(selector.formatFields(), MAX_SHARED_COUNT, RETENTION.toSeconds());
         }
-        List<byte[]> sample =
-                load.getSampleLabelsList().stream().map(ByteString::toByteArray).toList();
         long truckLimit = Math.max(MIN_TRUCK_LIMIT, (long) (MAX_FLEET_MULTIPLE * (double) load.getTruckCount()));
-        long truckCount = estimateTruckCount(selector, sample, load);
+        long truckCount = estimateTruckCount(selector, load);
         long usedCount = others.stream()
-                .mapToLong(other -> estimateTruckCount(other, sample, load))
+                .mapToLong(other -> estimateTruckCount(other, load))
                 .sum();
         return usedCount + truckCount <= truckLimit
                 ? null
@@ -167,13 +178,16 @@ final class SelectorQuota {
     }
 
     /** Without a sample, no truck is known to have a label, so the selector of a list of excluded carriers selects all. */
-    private static long estimateTruckCount(TruckSelector selector, List<byte[]> sample, ClusterLoad load) {
-        if (sample.isEmpty()) {
+    private static long estimateTruckCount(TruckSelector selector, ClusterLoad load) {
+        if (load.getSampleLabelsCount() == 0) {
             return selector.matchesTruck(LabelSamples.UNLABELLED.toByteArray()) ? load.getTruckCount() : 0;
         }
         return load.getTruckCount()
-                * sample.stream().filter(selector::matchesTruck).count()
-                / sample.size();
+                * load.getSampleLabelsList().stream()
+                        .map(ByteString::toByteArray)
+                        .filter(selector::matchesTruck)
+                        .count()
+                / load.getSampleLabelsCount();
     }
 
     private static boolean isFleetEquipment(TruckSelector selector, ClusterLoad load) {
@@ -198,7 +212,7 @@ final class SelectorQuota {
         long nowNs = nanoClock.getAsLong();
         for (Usage usage : List.copyOf(sharedUsages.values())) {
             if (usage.sharedQueryCount == 0 && nowNs - usage.releasedNs > RETENTION.toNanos()) {
-                usage.isShared = false;
+                usage.sharedKey = null;
                 sharedUsages.remove(usage.selector);
                 removeIfUnused(usage);
             }
@@ -206,7 +220,7 @@ final class SelectorQuota {
     }
 
     private void removeIfUnused(Usage usage) {
-        if (!usage.isShared && usage.privateQueryCount == 0) {
+        if (usage.sharedKey == null && usage.privateQueryCount == 0) {
             usages.remove(usage.selector);
             byteCount -= usage.selector.countBytes();
         }

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.engine.model.NearbyTrucks;
+import com.dellwyn.skyline.server.cluster.FixedZones;
 import com.dellwyn.skyline.server.model.LabelSamples;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
@@ -69,6 +70,17 @@ class SelectorQuotaTest {
         assertThat(acquireQuery(createQuery().setOnlyCarriers(createList("C", "D")))
                         .isPrivate())
                 .isFalse();
+    }
+
+    @Test
+    void onlyASelectorOfManyTrucksUsesTheZoneMap() {
+        load.setTruckCount(FixedZones.MAX_TRUCK_COUNT + 1);
+
+        assertThat(acquireQuery(createQuery().setExcludeCarriers(createList("A")))
+                        .getZoneSelector())
+                .doesNotMatch(" \\*.*");
+        assertThat(acquireQuery(createQuery().setOnlyCarriers(createList("A"))).getZoneSelector())
+                .matches(FixedZones::isFixed);
     }
 
     @Test
