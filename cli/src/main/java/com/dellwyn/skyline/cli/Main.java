@@ -52,6 +52,7 @@ public final class Main {
             StatusCommand.class,
             DrainCommand.class,
             UpgradeCommand.class,
+            PartitionsCommand.class,
             RecoverCommand.class,
             CredentialsCommand.class,
             BenchCommand.class,

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.client;
 
+import com.dellwyn.skyline.api.AddPartitionsRequest;
 import com.dellwyn.skyline.api.BackupPage;
 import com.dellwyn.skyline.api.BackupRequest;
 import com.dellwyn.skyline.api.ChangePage;
@@ -206,6 +207,14 @@ public final class SkylineClient implements AutoCloseable {
     /** Activates the cluster version of the release that all nodes run. An earlier release cannot join afterwards. */
     public FinalizeUpgradeResponse finalizeUpgrade() {
         return callWithRetries(stub -> stub.finalizeUpgrade(FinalizeUpgradeRequest.getDefaultInstance()));
+    }
+
+    /** Starts to grow the cluster to {@code partitionCount} partitions. {@link #getStatus} shows the progress. */
+    public void addPartitions(int partitionCount) {
+        var request = AddPartitionsRequest.newBuilder()
+                .setPartitionCount(partitionCount)
+                .build();
+        callWithRetries(stub -> stub.addPartitions(request));
     }
 
     /**

@@ -75,11 +75,11 @@ public final class EndToEndTracker {
         this.sampleProbability = sampleProbability;
         this.clock = clock;
         sends = new SendLog(partitionCount);
-        pairs = new PairSampler(partitionCount, queryCount);
+        pairs = new PairSampler(queryCount);
         queries = IntStream.range(0, queryCount)
                 .mapToObj(_ -> new QueryProgress(querySlots))
                 .toList();
-        writer.cut = Cuts.createUnbounded(partitionCount);
+        writer.cut = Cuts.createUnbounded();
     }
 
     /**

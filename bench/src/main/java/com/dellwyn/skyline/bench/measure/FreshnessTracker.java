@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.bench.measure;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -30,9 +30,9 @@ public final class FreshnessTracker {
     private final SplittableRandom random = new SplittableRandom(0);
     private final PairSampler pairs;
     /** Per partition, the acknowledgements that raised its highest sequence. */
-    private final AckLog[] advances;
+    private final List<AckLog> advances = new CopyOnWriteArrayList<>();
 
-    private final long[] highestSequences;
+    private long[] highestSequences;
     private final LongAccumulator intervalMaxNanos = new LongAccumulator(Math::max, 0);
     private long maxNanos;
 
@@ -42,10 +42,8 @@ public final class FreshnessTracker {
     public FreshnessTracker(int partitionCount, int queryCount, double sampleProbability, LongSupplier clock) {
         this.clock = clock;
         this.sampleProbability = sampleProbability;
-        advances = new AckLog[partitionCount];
-        Arrays.setAll(advances, _ -> new AckLog());
         highestSequences = new long[partitionCount];
-        pairs = new PairSampler(partitionCount, queryCount);
+        pairs = new PairSampler(queryCount);
     }
 
     public synchronized void onAcknowledgement(int partition, long sequence) {
@@ -56,9 +54,12 @@ public final class FreshnessTracker {
                     .limit(MAX_CHECKPOINT_COUNT)
                     .toList();
         }
-        if (sequence > highestSequences[partition]) {
-            highestSequences[partition] = sequence;
-            advances[partition].append(partition, sequence, nowNanos);
+        if (!Cuts.includesSequence(highestSequences, partition, sequence)) {
+            highestSequences = Cuts.raiseSequence(highestSequences, partition, sequence);
+            while (advances.size() <= partition) {
+                advances.add(new AckLog());
+            }
+            advances.get(partition).append(partition, sequence, nowNanos);
         }
         if (random.nextDouble() < sampleProbability) {
             pairs.addSample(partition, sequence, nowNanos, nowNanos);

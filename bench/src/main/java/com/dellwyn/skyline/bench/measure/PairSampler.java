@@ -28,12 +28,12 @@ final class PairSampler {
     private final long[] unboundedCut;
     private final LatencyRecorder recorder = new LatencyRecorder();
 
-    PairSampler(int partitionCount, int queryCount) {
+    PairSampler(int queryCount) {
         stride = Math.ceilDiv(queryCount, MAX_QUERIES_PER_SAMPLE);
         firstOutstandingIndexes = new int[queryCount];
         Arrays.setAll(firstOutstandingIndexes, queryIndex -> queryIndex % stride);
         seenCounts = new int[queryCount];
-        unboundedCut = Cuts.createUnbounded(partitionCount);
+        unboundedCut = Cuts.createUnbounded();
     }
 
     /** Adds an update that was acknowledged at {@code ackNanos}, and whose delay counts from {@code startNanos}. */

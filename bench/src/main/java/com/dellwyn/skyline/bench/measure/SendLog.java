@@ -13,7 +13,7 @@ final class SendLog {
 
     static final class Group {
         private final long scheduledNanos;
-        private final long[] highestSequences;
+        private long[] highestSequences;
         private int pendingCount;
 
         private Group(long scheduledNanos, int partitionCount) {
@@ -51,13 +51,13 @@ final class SendLog {
     }
 
     void acknowledgeUpdate(Group group, int partition, long sequence, long nowNanos) {
-        group.highestSequences[partition] = Math.max(group.highestSequences[partition], sequence);
+        group.highestSequences = Cuts.raiseSequence(group.highestSequences, partition, sequence);
         group.pendingCount--;
         while (!pendingGroups.isEmpty() && pendingGroups.getFirst().pendingCount == 0) {
             Group first = pendingGroups.removeFirst();
             long[] cut = first.highestSequences;
-            for (int index = 0; index < cut.length; index++) {
-                cut[index] = Math.max(cut[index], publishedCut[index]);
+            for (int index = 0; index < publishedCut.length; index++) {
+                cut = Cuts.raiseSequence(cut, index, publishedCut[index]);
             }
             publishedCut = cut;
             prefixes.add(new Prefix(first.scheduledNanos, nowNanos, cut));

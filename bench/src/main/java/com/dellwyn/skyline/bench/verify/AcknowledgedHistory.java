@@ -95,7 +95,7 @@ public final class AcknowledgedHistory implements FleetHistory {
     private void applyLoadChunk(UpdateChunk chunk) {
         for (int index = 0; index < chunk.getSize(); index++) {
             UpdateChunk.Result result = chunk.awaitResult(index);
-            cut[result.partition()] = Math.max(cut[result.partition()], result.sequence());
+            cut = Cuts.raiseSequence(cut, result.partition(), result.sequence());
             applyUpdate(chunk, index, result);
         }
         releaseIfConsumed(chunk);

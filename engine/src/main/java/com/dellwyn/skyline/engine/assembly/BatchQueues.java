@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,24 +29,24 @@ final class BatchQueues {
     }
 
     private final List<List<CandidateBatch>> queues;
-    private final @Nullable StreamId[] streams;
+    private @Nullable StreamId[] streams;
     private final BitSet awaitsSnapshot = new BitSet();
-    private final long[] blockedBytes;
-    private final long[] cut;
+    private long[] blockedBytes;
+    private long[] cut;
     private final EpochFrontier frontier;
 
     /** Whether no batch of the partition has been released. */
     private final BitSet isMissing = new BitSet();
 
     /** By partition, the sequence that the first snapshots depend on. */
-    private final long[] requiredCut;
+    private long[] requiredCut;
 
     private long queuedBytes;
 
     BatchQueues(int partitionCount) {
         queues = IntStream.range(0, partitionCount)
                 .<List<CandidateBatch>>mapToObj(partition -> new ArrayList<>())
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
         streams = new StreamId[partitionCount];
         blockedBytes = new long[partitionCount];
         frontier = new EpochFrontier(partitionCount);
@@ -58,6 +59,18 @@ final class BatchQueues {
     /** Before any batch, sets the cut that later ones must not fall below. */
     void restoreCut(long[] restoredCut) {
         System.arraycopy(restoredCut, 0, cut, 0, cut.length);
+    }
+
+    /** A new partition is empty at sequence 0, so cuts wait for it only once a batch depends on it. */
+    void growPartitionCount(int partitionCount) {
+        while (queues.size() < partitionCount) {
+            queues.add(new ArrayList<>());
+        }
+        streams = Arrays.copyOf(streams, partitionCount);
+        blockedBytes = Arrays.copyOf(blockedBytes, partitionCount);
+        cut = Arrays.copyOf(cut, partitionCount);
+        requiredCut = Arrays.copyOf(requiredCut, partitionCount);
+        frontier.growPartitionCount(partitionCount);
     }
 
     boolean hasSnapshot(int partition) {

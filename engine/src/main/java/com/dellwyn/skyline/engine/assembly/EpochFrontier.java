@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.engine.assembly;
 
+import java.util.Arrays;
+
 /**
  * Selects the epoch of a zone's next cut: the last that all partitions have closed. A partition that stays far behind the
  * foremost is left out until it has caught up. Its batches then join the cuts as they arrive, so zones may briefly differ.
@@ -15,7 +17,7 @@ public final class EpochFrontier {
     private static final int MAX_BACKLOG_STRIDE = 2;
 
     /** By partition. */
-    private final long[] closedEpochs;
+    private long[] closedEpochs;
 
     private long newestEpoch;
     private long minEpoch;
@@ -32,6 +34,7 @@ public final class EpochFrontier {
     }
 
     public void closeEpoch(int partition, long closedEpoch) {
+        growPartitionCount(partition + 1);
         closedEpochs[partition] = Math.max(closedEpochs[partition], closedEpoch);
         newestEpoch = Math.max(newestEpoch, closedEpoch);
     }
@@ -47,6 +50,13 @@ public final class EpochFrontier {
      */
     void recordElapsedTime(long elapsedMs) {
         lagDurationMs = findClosedEpoch(epoch) < newestEpoch - MAX_LAG_EPOCHS ? lagDurationMs + elapsedMs : 0;
+    }
+
+    /** A new partition is left out until it has caught up. */
+    void growPartitionCount(int partitionCount) {
+        if (partitionCount > closedEpochs.length) {
+            closedEpochs = Arrays.copyOf(closedEpochs, partitionCount);
+        }
     }
 
     /** Forgets the closings of {@code partition} that no cut has used, because their batches were dropped. */

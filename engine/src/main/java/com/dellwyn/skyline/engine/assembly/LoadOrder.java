@@ -15,7 +15,7 @@ final class LoadOrder {
     /** Each wave has this many times the trucks of all before it. */
     private static final int WAVE_GROWTH = 4;
 
-    private final int partitionCount;
+    private int partitionCount;
     private final int firstWaveTruckCount;
     private final Map<Integer, PartitionSummary> waitingPartitions = new HashMap<>();
     private final BitSet isAdmitted = new BitSet();
@@ -32,6 +32,12 @@ final class LoadOrder {
 
     void admitAll() {
         isAdmitted.set(0, partitionCount);
+    }
+
+    /** The new partitions are admitted at once. */
+    void growPartitionCount(int newCount) {
+        isAdmitted.set(partitionCount, newCount);
+        partitionCount = newCount;
     }
 
     void addPartition(int partition, PartitionSummary summary) {

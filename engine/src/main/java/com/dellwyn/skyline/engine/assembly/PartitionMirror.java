@@ -26,6 +26,10 @@ final class PartitionMirror implements SlotChanges.Visitor {
         zoneSlots.defaultReturnValue(EMPTY);
     }
 
+    boolean isEmpty() {
+        return zoneSlots.isEmpty();
+    }
+
     long getOldestGeneration() {
         return oldestGeneration;
     }

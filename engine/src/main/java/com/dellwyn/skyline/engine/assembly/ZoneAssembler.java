@@ -13,6 +13,7 @@ import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -60,9 +61,9 @@ public final class ZoneAssembler {
     private final BatchQueues queues;
     private final ZoneFeedback feedback;
     private final CandidateStore store;
-    private final PartitionMirror[] mirrors;
+    private PartitionMirror[] mirrors;
     private final LoadOrder loadOrder;
-    private final @Nullable StreamId[] streams;
+    private @Nullable StreamId[] streams;
     private final BitSet awaitsInventory = new BitSet();
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
 
@@ -70,6 +71,10 @@ public final class ZoneAssembler {
     private Map<Long, FilterSet> sentFilters = Map.of();
 
     private long @Nullable [] publishedCut;
+
+    /** The partitions from this one on are new, and no applied batch has a truck of theirs or depends on them. */
+    private int cutLength;
+
     private IntConsumer batchListener = _ -> {};
     private boolean isRestoring;
     private boolean hasUncheckedBatches;
@@ -88,6 +93,7 @@ public final class ZoneAssembler {
         store = new CandidateStore(publishedTrucks, feedback::putTruck);
         loadOrder = new LoadOrder(partitionCount, settings.firstWaveTruckCount());
         streams = new StreamId[partitionCount];
+        cutLength = partitionCount;
         mirrors = new PartitionMirror[partitionCount];
         Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store));
     }
@@ -145,9 +151,24 @@ public final class ZoneAssembler {
         return queues.getEpoch();
     }
 
+    /** Must precede the batches of partitions that were added. Cuts get longer only when those have an effect. */
+    public void growPartitionCount(int partitionCount) {
+        int previousCount = mirrors.length;
+        if (partitionCount <= previousCount) {
+            return;
+        }
+        queues.growPartitionCount(partitionCount);
+        loadOrder.growPartitionCount(partitionCount);
+        streams = Arrays.copyOf(streams, partitionCount);
+        mirrors = Arrays.copyOf(mirrors, partitionCount);
+        IntStream.range(previousCount, partitionCount)
+                .forEach(partition -> mirrors[partition] = new PartitionMirror(partition, store));
+    }
+
     /** Queues a batch for {@link #assembleCut}. The batches of one stream must arrive in order and without gaps. */
     public void receiveBatch(CandidateBatch batch) {
         StreamId stream = batch.stream();
+        growPartitionCount(findHighestDependency(batch) + 1);
         switch (queues.addBatch(batch)) {
             case SEND_INVENTORY -> {
                 streams[stream.partition()] = stream;
@@ -185,7 +206,7 @@ public final class ZoneAssembler {
         if (!isSupported) {
             return null;
         }
-        publishedCut = queues.copyCut();
+        publishedCut = Arrays.copyOf(queues.copyCut(), cutLength);
         return store.drainChanges(publishedCut);
     }
 
@@ -245,7 +266,17 @@ public final class ZoneAssembler {
         if (batch.kind() == CandidateBatch.Kind.SNAPSHOT || batch.changes().length >= MIN_LARGE_BATCH_BYTES) {
             batchListener.accept(batch.changes().length);
         }
-        mirrors[batch.stream().partition()].applyBatch(batch);
+        int partition = batch.stream().partition();
+        mirrors[partition].applyBatch(batch);
+        if (findHighestDependency(batch) >= cutLength || (partition >= cutLength && !mirrors[partition].isEmpty())) {
+            cutLength = mirrors.length;
+        }
+    }
+
+    private static int findHighestDependency(CandidateBatch batch) {
+        return batch.dependencies().isEmpty()
+                ? -1
+                : Collections.max(batch.dependencies().keySet());
     }
 
     private boolean checkSupport() {

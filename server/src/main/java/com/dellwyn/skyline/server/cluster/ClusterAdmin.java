@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.cluster;
 
+import com.dellwyn.skyline.api.AddPartitionsRequest;
 import com.dellwyn.skyline.api.FinalizeUpgradeResponse;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
@@ -17,6 +18,9 @@ public interface ClusterAdmin {
 
     /** Raises the active version to that of the release that all nodes run. */
     CompletableFuture<FinalizeUpgradeResponse> finalizeUpgrade();
+
+    /** Completes once control has committed the new total. The partitions are added in the background. */
+    CompletableFuture<Void> addPartitions(AddPartitionsRequest request);
 
     /** Returns whether this node's replicas have rejoined their groups since its start, so another node may stop. */
     boolean hasRejoined();

@@ -47,10 +47,46 @@ public interface ClusterView {
         return List.of();
     }
 
-    /** Fixed when the cluster is created. */
+    /** Returns the length of a cut. It grows when partitions are added. */
     int getPartitionCount();
 
-    /** Returns the nodes that host {@code partition} or are joining or leaving it, the preferred leader first. */
+    /**
+     * Returns the number of partitions whose sequences a gateway confirms. While partitions are added, it grows before any
+     * cut does.
+     */
+    default int getProbedPartitionCount() {
+        return getPartitionCount();
+    }
+
+    /** Returns the number of partitions that may get trucks. While partitions are added, it grows last. */
+    default int getRegionCount() {
+        return getPartitionCount();
+    }
+
+    /** Returns every partition count that the cluster has had, in ascending order. */
+    default List<Integer> listCutLengths() {
+        return List.of(getPartitionCount());
+    }
+
+    /** Throws UNAVAILABLE if this view lacks {@code partition}, and a later one may have it. A client then asks another node. */
+    default void checkPartitionKnown(int partition) {}
+
+    /** Returns whether partitions are being added. */
+    default boolean isGrowing() {
+        return false;
+    }
+
+    /** Returns whether the leader of the new {@code partition} must now make partition 0 depend on it. */
+    default boolean isLinkDue(int partition) {
+        return false;
+    }
+
+    /** Returns the number of partitions that hold directory entries, which is fixed when the cluster is created. */
+    default int getDirectoryCount() {
+        return getPartitionCount();
+    }
+
+    /** Returns the nodes that host {@code partition} or are joining or leaving it, the preferred leader first. The list is empty for a partition that this view does not know yet. */
     List<Integer> getReplicaNodeIds(int partition);
 
     /** Returns the number of evaluators that the policy asks for each zone. */
@@ -70,15 +106,10 @@ public interface ClusterView {
 
     /**
      * Returns the replicas of {@code partition} in the order in which the evaluator of {@code zone} on {@code evaluatorId}
-     * should ask them for candidates. Where the placement allows, the first one shares no lane with the other evaluator.
+     * should ask them for candidates. Where the placement allows, the first one shares no lane with the other evaluator. With one evaluator per zone, all nodes get the same order, so that one replica runs an engine.
      */
     default List<Integer> findStreamSourceIds(int partition, ZoneKey zone, int evaluatorId) {
         return getReplicaNodeIds(partition);
-    }
-
-    /** Returns whether {@code nodeId} evaluates a zone that has another evaluator, so that control can shed it. */
-    default boolean hasRedundantEvaluators(int nodeId) {
-        return false;
     }
 
     /** Returns the partition whose region contains {@code position}. */
@@ -89,12 +120,6 @@ public interface ClusterView {
 
     /** Returns whether {@code nodeId} keeps {@code zone} warm after its last query. */
     boolean isZoneAssigned(ZoneKey zone, int nodeId);
-
-    /**
-     * Returns the nodes to which {@code ownerId} sends its log of {@code zone}: its successors, and its first fallback outside
-     * {@code unreachableIds}.
-     */
-    List<Integer> findStandbyNodeIds(ZoneKey zone, int ownerId, List<Integer> unreachableIds);
 
     /** Returns the zones that {@code nodeId} must load now, because queries move to them once they are ready. */
     List<ZoneKey> getWarmingZones(int nodeId);

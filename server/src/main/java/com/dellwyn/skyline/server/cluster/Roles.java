@@ -13,6 +13,10 @@ public final class Roles {
 
     private Roles() {}
 
+    public static boolean runsEngines(Member member) {
+        return isActive(member, PARTITION) || isActive(member, COORDINATOR);
+    }
+
     /** Returns whether {@code member} has {@code role}, and control has not left it idle in that role. */
     public static boolean isActive(Member member, String role) {
         return member.getRolesList().contains(role)

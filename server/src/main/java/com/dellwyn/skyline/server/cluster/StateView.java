@@ -4,9 +4,11 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.ClusterView.ZoneRoute;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
+import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.PartitionGrowth.Stage;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.TickSchedule;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,6 +36,7 @@ public final class StateView implements ClusterView {
     private static final double MAX_REGION_CELL_SIDE = 0.35;
 
     private final ClusterState state;
+    private final BooleanSupplier isCurrent;
     private final @Nullable KdTree regions;
     private final KdTree zones;
     private final Map<Integer, Member> members;
@@ -46,6 +50,12 @@ public final class StateView implements ClusterView {
     private final Map<Integer, Map<ZoneKey, List<Integer>>> fallbackOrders = new ConcurrentHashMap<>();
 
     public StateView(ClusterState state) {
+        this(state, () -> true);
+    }
+
+    /** {@code isCurrent} tells whether control has recently confirmed the node's view. */
+    public StateView(ClusterState state, BooleanSupplier isCurrent) {
+        this.isCurrent = isCurrent;
         this.state = state;
         this.regions = state.getRegionsCount() == 0 ? null : KdTree.decode(state.getRegionsList());
         this.zones = KdTree.decode(state.getZonesList());
@@ -130,8 +140,15 @@ public final class StateView implements ClusterView {
         return zones;
     }
 
-    /** Returns the placement of a partition, or of the control group for a negative {@code groupId}. */
+    /** Returns the placement of a partition, or of the control group for a negative {@code groupId}. A partition that was added later has no hosts. */
     public GroupPlacement getPlacement(int groupId) {
+        return getPlacement(state, groupId);
+    }
+
+    public static GroupPlacement getPlacement(ClusterState state, int groupId) {
+        if (groupId >= state.getPartitionsCount()) {
+            return GroupPlacement.newBuilder().setGroupId(groupId).build();
+        }
         return groupId < 0 ? state.getControlGroup() : state.getPartitions(groupId);
     }
 
@@ -182,12 +199,68 @@ public final class StateView implements ClusterView {
 
     @Override
     public int getPartitionCount() {
-        return replicaNodeIds.size();
+        return countPartitionsFrom(Stage.STAGE_STREAMING);
+    }
+
+    @Override
+    public int getProbedPartitionCount() {
+        return countPartitionsFrom(Stage.STAGE_PROBING);
+    }
+
+    @Override
+    public int getDirectoryCount() {
+        return getDirectoryCount(state);
+    }
+
+    public static int getDirectoryCount(ClusterState state) {
+        return state.getEarlierPartitionCountsCount() == 0
+                ? state.getPartitionsCount()
+                : state.getEarlierPartitionCounts(0);
+    }
+
+    @Override
+    public List<Integer> listCutLengths() {
+        return Stream.concat(state.getEarlierPartitionCountsList().stream(), Stream.of(state.getPartitionsCount()))
+                .toList();
+    }
+
+    @Override
+    public int getRegionCount() {
+        return getRegionCount(state);
+    }
+
+    public static int getRegionCount(ClusterState state) {
+        return state.hasGrowth() ? state.getEarlierPartitionCountsList().getLast() : state.getPartitionsCount();
+    }
+
+    @Override
+    public void checkPartitionKnown(int partition) {
+        if (partition >= getProbedPartitionCount()
+                && (partition < state.getPartitionsCount() || !isCurrent.getAsBoolean())) {
+            throw Statuses.createUnknownPartition(partition);
+        }
+    }
+
+    @Override
+    public boolean isGrowing() {
+        return state.hasGrowth();
+    }
+
+    @Override
+    public boolean isLinkDue(int partition) {
+        return state.getGrowth().getStage() == Stage.STAGE_LINKING && partition == state.getPartitionsCount() - 1;
+    }
+
+    /** New partitions count from {@code firstStage} on. */
+    private int countPartitionsFrom(Stage firstStage) {
+        return state.getGrowth().getStageValue() < firstStage.getNumber()
+                ? getRegionCount(state)
+                : state.getPartitionsCount();
     }
 
     @Override
     public List<Integer> getReplicaNodeIds(int partition) {
-        return replicaNodeIds.get(partition);
+        return partition < replicaNodeIds.size() ? replicaNodeIds.get(partition) : List.of();
     }
 
     @Override
@@ -207,11 +280,16 @@ public final class StateView implements ClusterView {
 
     @Override
     public List<Integer> findStreamSourceIds(int partition, ZoneKey zone, int evaluatorId) {
+        if (getZoneReplicaCount() == 1) {
+            return getReplicaNodeIds(partition).stream()
+                    .sorted(Comparator.comparing(this::isNodeDown).thenComparing(this::isNodeSlow))
+                    .toList();
+        }
         List<Integer> evaluatorIds = findEvaluatorIds(zone);
         List<Integer> twinIds =
                 evaluatorIds.stream().filter(id -> id != evaluatorId).toList();
         List<Integer> twinLanes = twinIds.stream().map(this::getLane).toList();
-        List<Integer> voterIds = getVoterNodeIds(state.getPartitions(partition));
+        List<Integer> voterIds = getVoterNodeIds(getPlacement(partition));
         // Opposite orders of ids keep two evaluators that both use the third lane on different nodes of it.
         Comparator<Integer> byId =
                 evaluatorIds.indexOf(evaluatorId) > 0 ? Comparator.reverseOrder() : Comparator.naturalOrder();
@@ -228,14 +306,6 @@ public final class StateView implements ClusterView {
     }
 
     @Override
-    public boolean hasRedundantEvaluators(int nodeId) {
-        return state.getLoadedZonesList().stream()
-                .flatMap(zone -> findRoute(zone).stream())
-                .anyMatch(route ->
-                        route.evaluatorIds().size() > 1 && route.evaluatorIds().contains(nodeId));
-    }
-
-    @Override
     public int findRegion(FacePoint position) {
         return regions == null
                 ? findCellRegion(position)
@@ -244,10 +314,11 @@ public final class StateView implements ClusterView {
 
     /** Without a map, the cells of a grid go to the partitions in rotation, which spreads a fleet wherever it is. */
     private int findCellRegion(FacePoint position) {
-        double side = Math.min(MAX_REGION_CELL_SIDE, 2.0 / getPartitionCount());
+        int regionCount = getRegionCount(state);
+        double side = Math.min(MAX_REGION_CELL_SIDE, 2.0 / regionCount);
         int column = (int) Math.floor(position.u() / side);
         int row = (int) Math.floor(position.v() / side);
-        return Math.floorMod(column + row * (int) Math.sqrt(getPartitionCount()), getPartitionCount());
+        return Math.floorMod(column + row * (int) Math.sqrt(regionCount), regionCount);
     }
 
     @Override
@@ -276,19 +347,6 @@ public final class StateView implements ClusterView {
     public boolean isZoneAssigned(ZoneKey zone, int nodeId) {
         return findEvaluatorIds(zone).contains(nodeId)
                 || state.getWarmingZonesList().contains(createAssignment(zone, nodeId));
-    }
-
-    @Override
-    public List<Integer> findStandbyNodeIds(ZoneKey zone, int ownerId, List<Integer> unreachableIds) {
-        Stream<Integer> fallbackId = findRoute(zone).stream()
-                .flatMap(route -> route.nodeIds().stream())
-                .filter(nodeId -> nodeId != ownerId && !unreachableIds.contains(nodeId))
-                .limit(1);
-        Stream<Integer> successorIds = state.getWarmingZonesList().stream()
-                .filter(successor -> ZoneKeys.covers(zone, successor.getZone()))
-                .filter(successor -> !successor.equals(createAssignment(zone, ownerId)))
-                .map(ZoneAssignment::getNodeId);
-        return Stream.concat(successorIds, fallbackId).distinct().toList();
     }
 
     /** Returns the route of {@code zone} for the empty selector, if the zone is in the current map. */

@@ -36,11 +36,6 @@ public final class ZoneKeys {
                 && tile.minV() < other.maxV();
     }
 
-    /** Returns whether the trucks of {@code zone} are enough to answer the queries of {@code other}. */
-    public static boolean covers(ZoneKey zone, ZoneKey other) {
-        return zone.getSelector().equals(other.getSelector()) && contains(getTile(zone), getTile(other));
-    }
-
     /** Returns a name such as {@code 0:-0.5200..0.0312,-0.2700..0.2700/reefer#1}: face, u, v, selector and shard. */
     public static String formatName(ZoneKey zone) {
         Tile tile = getTile(zone);
@@ -71,13 +66,5 @@ public final class ZoneKeys {
     /** Returns whether {@code selector} is a digest, for which no zone can be loaded. */
     public static boolean isAbbreviated(String selector) {
         return selector.startsWith(DIGEST_PREFIX);
-    }
-
-    private static boolean contains(Tile outer, Tile inner) {
-        return inner.face() == outer.face()
-                && inner.minU() >= outer.minU()
-                && inner.maxU() <= outer.maxU()
-                && inner.minV() >= outer.minV()
-                && inner.maxV() <= outer.maxV();
     }
 }

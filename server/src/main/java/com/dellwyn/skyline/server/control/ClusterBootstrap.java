@@ -31,7 +31,7 @@ final class ClusterBootstrap {
 
         this.options = options;
         this.views = views;
-        partitionCount = views.get().getPartitionCount();
+        partitionCount = views.getConfiguredPartitionCount();
         founderIds = views.getAcceptedFounderIds();
     }
 
@@ -71,7 +71,7 @@ final class ClusterBootstrap {
         LOG.info(
                 "Creating a cluster of {} nodes and {} partitions with {} replicas each",
                 liveReports.size(),
-                partitionCount,
+                state.get().getPartitionsCount(),
                 state.get().getPartitions(0).getTargetNodeIdsCount());
         return state;
     }

@@ -167,8 +167,12 @@ public final class ClusterInitializer {
                         .formatted(founderIds, status.getFounderNodeIdsList(), founderId));
             }
             if (status.getPartitionCount() != partitionCount) {
-                throw new IllegalStateException("partition_count is %d on node %d, but %d on node %d"
-                        .formatted(partitionCount, founderIds.getFirst(), status.getPartitionCount(), founderId));
+                throw new IllegalStateException("partition_count is %s on node %d, but %s on node %d"
+                        .formatted(
+                                formatCount(partitionCount),
+                                founderIds.getFirst(),
+                                formatCount(status.getPartitionCount()),
+                                founderId));
             }
             if (!status.getRefusal().isEmpty()) {
                 throw new IllegalStateException(status.getRefusal());
@@ -211,5 +215,9 @@ public final class ClusterInitializer {
     private ControlGrpc.ControlFutureStub createStub(int nodeId) {
         return ControlGrpc.newFutureStub(channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS))
                 .withDeadline(runtime.createDeadline(CALL_TIMEOUT));
+    }
+
+    private static String formatCount(int partitionCount) {
+        return partitionCount == 0 ? "not set" : Integer.toString(partitionCount);
     }
 }

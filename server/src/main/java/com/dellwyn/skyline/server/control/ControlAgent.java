@@ -65,7 +65,7 @@ public final class ControlAgent implements AutoCloseable {
     private final ControlClient client;
     private final LocalReplicas replicas;
     private final ZoneLoader zoneLoader;
-    private final IdleCpuMeter idleCpu;
+    private final CpuMeter cpu;
     private final SeedSurvey seeds;
     private final SingleNodeGuard singleNode;
     private final LeaderAnnouncer announcer;
@@ -108,7 +108,7 @@ public final class ControlAgent implements AutoCloseable {
         this.options = options;
         this.views = views;
         this.roles = roles;
-        idleCpu = new IdleCpuMeter(runtime);
+        cpu = new CpuMeter(runtime);
         zoneLoader = new ZoneLoader(options.getNodeId(), roles, runtime);
         founding = new FoundingParticipant(options, views);
         singleNode = new SingleNodeGuard(options.getNodeId(), views, failure);
@@ -234,6 +234,9 @@ public final class ControlAgent implements AutoCloseable {
     private void pollLeader() {
         try {
             recovery.runPendingCalls();
+            if (isLeaderSilent()) {
+                views.setCurrent(false);
+            }
             findWaitingReason().ifPresentOrElse(waitingLog::warn, waitingLog::clearProblem);
             if (views.needsSingleNodeConfirmation() || failure.isDone()) {
                 return;
@@ -346,7 +349,7 @@ public final class ControlAgent implements AutoCloseable {
                 .setMember(member)
                 .setClusterId(state.getClusterId())
                 .setStateVersion(state.getVersion())
-                .setPartitionCount(state.getVersion() == 0 ? views.get().getPartitionCount() : 0)
+                .setPartitionCount(state.getVersion() == 0 ? views.getConfiguredPartitionCount() : 0)
                 .setProcessId(identity.getProcessId())
                 .setIdentity(identity)
                 .setGenerationId(state.getGeneration().getId())
@@ -355,12 +358,12 @@ public final class ControlAgent implements AutoCloseable {
                 .addAllPartitionLoads(roles.getPartitionLoads())
                 .addAllZoneLoads(roles.getZoneLoads())
                 .setWarmingUp(roles.isWarmingUp())
+                .mergeFrom(cpu.measureUsage())
                 .setOverloaded(roles.isOverloaded())
                 .setReplicasFull(areReplicasFull)
                 .setMemory(memory)
                 .setClock(roles.getClockReport())
                 .putAllMetrics(roles.getMetrics());
-        idleCpu.measureIdleCores().ifPresent(cores -> report.setIdleCores((float) cores));
         lateCutShare.ifPresent(share -> report.setLateCutShare((float) share));
         ReportResponse response = client.sendReport(report.build());
         if (response.getRequestsState()) {
@@ -402,6 +405,7 @@ public final class ControlAgent implements AutoCloseable {
         reporterCount = response.getReporterCount();
         if (response.getStateVersion() > 0 && views.get().getVersion() >= response.getStateVersion()) {
             views.markViewConfirmed();
+            views.setCurrent(true);
         }
         leaderAnswerMs = runtime.getMonotonicMs();
         acceptedAtMs = runtime.getMonotonicMs();

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.control;
 
+import com.dellwyn.skyline.api.AddPartitionsRequest;
 import com.dellwyn.skyline.api.DrainNodeRequest;
 import com.dellwyn.skyline.api.FinalizeUpgradeRequest;
 import com.dellwyn.skyline.api.FinalizeUpgradeResponse;
@@ -202,6 +203,11 @@ final class ControlClient implements ClusterAdmin {
     @Override
     public CompletableFuture<FinalizeUpgradeResponse> finalizeUpgrade() {
         return callLeader(stub -> stub.raiseActiveVersion(FinalizeUpgradeRequest.getDefaultInstance()));
+    }
+
+    @Override
+    public CompletableFuture<Void> addPartitions(AddPartitionsRequest request) {
+        return callLeader(stub -> stub.startGrowth(request)).thenAccept(_ -> {});
     }
 
     private <T> CompletableFuture<T> callLeader(Function<ControlGrpc.ControlBlockingStub, T> call) {

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.LoadAssessor;
 import com.dellwyn.skyline.server.control.plan.Observation;
+import com.dellwyn.skyline.server.control.plan.PartitionGrowthPlanner;
 import com.dellwyn.skyline.server.control.plan.Planner;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.ClusterState;
@@ -117,7 +118,7 @@ final class ControlLeader {
             return createHistoryVerdict(report, state).build();
         }
         Optional<String> supersededReason = ProcessFence.findSupersededReason(report.getIdentity(), state)
-                .or(() -> state.getVersion() == 0 || report.getPartitionCount() == 0
+                .or(() -> state.getVersion() == 0
                         ? Optional.empty()
                         : ViewStore.findPartitionMismatch(report.getPartitionCount(), state));
         if (supersededReason.isPresent()) {
@@ -228,6 +229,14 @@ final class ControlLeader {
                 .setPreviousVersion(previousVersion)
                 .setActiveVersion(Math.max(previousVersion, targetVersion))
                 .build();
+    }
+
+    void addPartitions(int partitionCount) {
+        ClusterState state = stateMachine.getState();
+        ClusterState next = PartitionGrowthPlanner.startGrowth(state, partitionCount);
+        if (next.getVersion() != state.getVersion()) {
+            commitChange(state, next);
+        }
     }
 
     void drainNode(int nodeId) {

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.control;
 
+import com.dellwyn.skyline.api.AddPartitionsRequest;
+import com.dellwyn.skyline.api.AddPartitionsResponse;
 import com.dellwyn.skyline.api.DrainNodeRequest;
 import com.dellwyn.skyline.api.DrainNodeResponse;
 import com.dellwyn.skyline.api.FinalizeUpgradeRequest;
@@ -191,6 +193,14 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
         respondAsLeader(observer, current -> {
             current.drainNode(request.getNodeId());
             return DrainNodeResponse.getDefaultInstance();
+        });
+    }
+
+    @Override
+    public void startGrowth(AddPartitionsRequest request, StreamObserver<AddPartitionsResponse> observer) {
+        respondAsLeader(observer, current -> {
+            current.addPartitions(request.getPartitionCount());
+            return AddPartitionsResponse.getDefaultInstance();
         });
     }
 

@@ -54,7 +54,7 @@ final class FoundingParticipant {
                     .setClusterId(views.getClusterId())
                     .addAllFounderNodeIds(
                             phase == Phase.PHASE_ACCEPTED ? views.getAcceptedFounderIds() : options.getFounderIds())
-                    .setPartitionCount(views.get().getPartitionCount())
+                    .setPartitionCount(views.getConfiguredPartitionCount())
                     .setMemberCount(views.get().getNodeCount())
                     .setRefusal(phase == Phase.PHASE_EMPTY ? findRefusal().orElse("") : "");
         }

@@ -217,7 +217,9 @@ final class LocalReplicas {
      * {@code isViewConfirmed}, because a view from before its first leader can be of any age.
      */
     void openAssignedReplicas(StateView view, boolean isViewConfirmed) {
-        for (int groupId = ReplicaHost.CONTROL_GROUP_ID; groupId < view.getPartitionCount(); groupId++) {
+        for (int groupId = ReplicaHost.CONTROL_GROUP_ID;
+                groupId < view.getState().getPartitionsCount();
+                groupId++) {
             boolean mayCreate = isViewConfirmed || Lineage.mayHaveHadLeader(view, groupId);
             if ((mayCreate && isAssigned(view, groupId)) || unopenedGroupIds.contains(groupId)) {
                 openOrRecordFailure(groupId, view.getPlacement(groupId).getInitialNodeIdsList());

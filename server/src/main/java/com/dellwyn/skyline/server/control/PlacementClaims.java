@@ -31,8 +31,7 @@ final class PlacementClaims {
 
     private static boolean isLater(int groupId, long generation, ClusterState state) {
         return groupId >= 0
-                && groupId < state.getPartitionsCount()
-                && generation > state.getPartitions(groupId).getGeneration();
+                && generation > StateView.getPlacement(state, groupId).getGeneration();
     }
 
     /** Returns {@code next}, which is {@code state} or its successor, with the groups that first work in this epoch. */
@@ -69,7 +68,7 @@ final class PlacementClaims {
                 ? List.of()
                 : state.getPartitionsList().stream()
                         .filter(current -> {
-                            GroupPlacement offered = view.getPartitions(current.getGroupId());
+                            GroupPlacement offered = StateView.getPlacement(view, current.getGroupId());
                             // One generation more can be a move that has only begun.
                             boolean isComplete = offered.getMovingSinceVersion() == 0;
                             return (offered.getGeneration() > current.getGeneration() + (isComplete ? 0 : 1)

@@ -55,8 +55,11 @@ final class RecoveryPlanner {
         views = statuses.values().stream()
                 .map(RecoveryStatus::getView)
                 .filter(view -> view.getVersion() > 0)
+                // Control on an old disk may count versions past those that have added partitions.
                 .sorted(Comparator.<ClusterState>comparingLong(
                                 view -> view.getGeneration().getNumber())
+                        .thenComparingInt(ClusterState::getPartitionsCount)
+                        .thenComparingInt(StateView::getRegionCount)
                         .thenComparingLong(ClusterState::getVersion)
                         .reversed())
                 .map(StateView::new)

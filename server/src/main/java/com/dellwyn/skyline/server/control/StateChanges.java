@@ -35,6 +35,12 @@ final class StateChanges {
             describeMove(
                     "partition " + partition, before.getPartitions(partition), after.getPartitions(partition), changes);
         }
+        if (!before.getGrowth().equals(after.getGrowth())) {
+            changes.add("the growth to %d partitions is %s"
+                    .formatted(
+                            after.getPartitionsCount(),
+                            after.hasGrowth() ? "at " + after.getGrowth().getStage() : "complete"));
+        }
         if (!before.getRegionsList().equals(after.getRegionsList())) {
             changes.add("the region map is redrawn");
         }

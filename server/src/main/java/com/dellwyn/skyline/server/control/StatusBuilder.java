@@ -13,6 +13,7 @@ import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.runtime.VersionRange;
 import java.util.List;
 import java.util.TreeMap;
@@ -27,7 +28,19 @@ final class StatusBuilder {
             return status;
         }
         state.getMembersList().forEach(member -> status.addNodes(describeNode(member, observation)));
-        state.getPartitionsList().forEach(group -> status.addPartitions(describePartition(group, observation)));
+        StateView view = new StateView(state);
+        state.getPartitionsList().stream()
+                .limit(view.getPartitionCount())
+                .forEach(group -> status.addPartitions(describePartition(group, observation)));
+        if (view.isGrowing()) {
+            status.setTargetPartitionCount(state.getPartitionsCount());
+            if (observation
+                    .findPartitionLoad(0)
+                    .filter(PartitionLoad::getRestoring)
+                    .isPresent()) {
+                status.addProblems("New partitions wait for an unfinished restore. Let it finish, or repeat it.");
+            }
+        }
         status.addAllControlReplicas(StateView.getHostNodeIds(state.getControlGroup()).stream()
                 .sorted()
                 .toList());
@@ -78,7 +91,7 @@ final class StatusBuilder {
                     "Queries get no answers, because no running node has the coordinator role. Start one, or add the role to a node's roles and restart it.");
         }
         status.setActiveVersion(VersionRange.BUILD.selectActiveVersion(state.getActiveVersion()));
-        ZoneStatuses.addZones(status, state, observation);
+        ZoneStatuses.addZones(status, view, observation);
         return status;
     }
 

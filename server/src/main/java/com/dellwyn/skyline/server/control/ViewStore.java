@@ -45,6 +45,7 @@ public final class ViewStore implements Supplier<ClusterView> {
 
     private final int nodeId;
     private final VersionRange versions;
+    private final int configuredPartitionCount;
     private final ClusterBinding binding;
     private final Map<Integer, String> addressHints = new ConcurrentHashMap<>();
 
@@ -61,6 +62,7 @@ public final class ViewStore implements Supplier<ClusterView> {
     /** See {@link StoredState#getTakenOverMembersList}. */
     private volatile List<Member> takenOverMembers;
 
+    private volatile boolean isCurrent;
     private volatile boolean isSingleNodeConfirmed;
     private volatile Set<Integer> suspendedGroupIds = Set.of();
 
@@ -68,12 +70,13 @@ public final class ViewStore implements Supplier<ClusterView> {
         this(dataDirectory, nodeId, partitionCount, VersionRange.BUILD);
     }
 
-    /** Loads the stored view. Throws {@link ClusterMismatchException} if it does not fit the arguments. */
+    /** Loads the stored view. Throws {@link ClusterMismatchException} if it does not fit the arguments. {@code partitionCount} is 0 if it is not configured. */
     public ViewStore(Path dataDirectory, int nodeId, int partitionCount, VersionRange versions) {
         this.versions = versions;
         this.file = dataDirectory.resolve(FILE_NAME);
         this.nodeId = nodeId;
-        this.view = StateView.createEmpty(partitionCount);
+        configuredPartitionCount = partitionCount;
+        this.view = StateView.createEmpty(Math.max(1, partitionCount));
         Optional<StoredState> stored = readFile();
         if (stored.isPresent() && stored.get().getNodeId() != nodeId) {
             throw new ClusterMismatchException("node_id is %d, but %s belongs to node %d"
@@ -117,6 +120,11 @@ public final class ViewStore implements Supplier<ClusterView> {
                         .orElse(member)
                         .getPeerAddress())
                 .or(() -> Optional.ofNullable(addressHints.get(peerId)));
+    }
+
+    /** Returns 0 if the count is left to control. */
+    int getConfiguredPartitionCount() {
+        return configuredPartitionCount;
     }
 
     Path getDataDirectory() {
@@ -247,10 +255,12 @@ public final class ViewStore implements Supplier<ClusterView> {
 
     /** Returns why a node that is configured with {@code partitionCount} cannot follow {@code state}, or empty. */
     static Optional<String> findPartitionMismatch(int partitionCount, ClusterState state) {
-        return partitionCount == state.getPartitionsCount()
+        return partitionCount == 0
+                        || partitionCount == state.getPartitionsCount()
+                        || state.getEarlierPartitionCountsList().contains(partitionCount)
                 ? Optional.empty()
                 : Optional.of("partition_count is %d, but the cluster was created with %d"
-                        .formatted(partitionCount, state.getPartitionsCount()));
+                        .formatted(partitionCount, StateView.getDirectoryCount(state)));
     }
 
     private void checkState(ClusterState state) {
@@ -264,15 +274,20 @@ public final class ViewStore implements Supplier<ClusterView> {
                     "The cluster state has format version %d, but this program reads version %d"
                             .formatted(state.getFormatVersion(), Planner.FORMAT_VERSION));
         }
-        findPartitionMismatch(view.getPartitionCount(), state).ifPresent(reason -> {
+        findPartitionMismatch(configuredPartitionCount, state).ifPresent(reason -> {
             throw new ClusterMismatchException(reason);
         });
+    }
+
+    /** Records whether control has confirmed the view within the last few reports. */
+    void setCurrent(boolean isCurrent) {
+        this.isCurrent = isCurrent;
     }
 
     void publishState(ClusterState state) {
         checkState(state);
         binding.bindTo(state.getClusterId());
-        view = new StateView(state);
+        view = new StateView(state, () -> isCurrent);
         // A node that was suspended does not find its removal in its own log.
         suspendedGroupIds = Stream.concat(Stream.of(state.getControlGroup()), state.getPartitionsList().stream())
                 .filter(group -> group.getSuspendedNodeIdsList().contains(nodeId)

@@ -24,8 +24,8 @@ final class ZoneStatuses {
     private ZoneStatuses() {}
 
     /** A zone has one entry for the evaluators that the map assigns, and one for each other node that runs it. */
-    static void addZones(StatusResponse.Builder status, ClusterState state, Observation observation) {
-        StateView view = new StateView(state);
+    static void addZones(StatusResponse.Builder status, StateView view, Observation observation) {
+        ClusterState state = view.getState();
         Map<ZoneAssignment, ZoneLoad> loads = new LinkedHashMap<>();
         observation
                 .getLiveReports()

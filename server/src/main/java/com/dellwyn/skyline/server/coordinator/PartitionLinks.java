@@ -79,6 +79,10 @@ final class PartitionLinks {
                 this::reviewSources);
     }
 
+    int getPartitionCount() {
+        return views.get().getPartitionCount();
+    }
+
     NodeRuntime getRuntime() {
         return runtime;
     }

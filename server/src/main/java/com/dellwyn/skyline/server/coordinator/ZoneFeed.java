@@ -131,6 +131,7 @@ final class ZoneFeed implements Upstream {
     void deliverBatches(ZoneAssembler assembler) {
         long byteCount = 0;
         for (CandidateBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
+            assembler.growPartitionCount(links.getPartitionCount());
             assembler.receiveBatch(batch);
             byteCount += batch.changes().length;
         }

@@ -291,6 +291,7 @@ final class ZoneQueries {
     private boolean isReached(List<Long> minCut) {
         return zone.isConsistent()
                 && IntStream.range(0, minCut.size())
-                        .allMatch(partition -> header.getCut(partition) >= minCut.get(partition));
+                        .allMatch(partition -> (partition < header.getCutCount() ? header.getCut(partition) : 0)
+                                >= minCut.get(partition));
     }
 }

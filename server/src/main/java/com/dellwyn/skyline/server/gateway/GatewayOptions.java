@@ -23,9 +23,21 @@ public record GatewayOptions(
         @Nullable TokenVerifier tokenVerifier,
         Limits limits,
         Set<String> allowedOrigins,
-        Duration idleTimeout) {
+        Duration idleTimeout,
+        int eventLoopCount) {
     /** Above the 600 s for which Google's load balancers reuse a connection, the longest of the common ones. */
     public static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofSeconds(620);
+
+    public GatewayOptions(
+            String host,
+            int port,
+            @Nullable Supplier<TlsKeyPair> tls,
+            @Nullable TokenVerifier tokenVerifier,
+            Limits limits,
+            Set<String> allowedOrigins,
+            Duration idleTimeout) {
+        this(host, port, tls, tokenVerifier, limits, allowedOrigins, idleTimeout, 2);
+    }
 
     public GatewayOptions(
             String host,
@@ -60,6 +72,24 @@ public record GatewayOptions(
                     (int) Math.min(20_000, connectionCount),
                     Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 32));
         }
+    }
+
+    /**
+     * Returns these options with the event loops for a node of {@code coreCount} cores. Each loop has its own coordinator
+     * streams, so each costs CPU time: see journal/gateway-fan-out.md.
+     */
+    public GatewayOptions fitEventLoops(int coreCount, boolean runsEngines) {
+        int loopCount = Math.clamp(
+                coreCount / (runsEngines ? 5 : 2), Runtime.getRuntime().availableProcessors() > 2 ? 2 : 1, 16);
+        return new GatewayOptions(
+                host,
+                port,
+                tls,
+                tokenVerifier,
+                limits,
+                allowedOrigins,
+                idleTimeout,
+                Integer.getInteger("skyline.gatewayThreads", loopCount));
     }
 
     /** Returns options without TLS or tokens, with the default limits. */

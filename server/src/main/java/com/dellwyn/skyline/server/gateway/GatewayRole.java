@@ -47,10 +47,6 @@ public final class GatewayRole implements AutoCloseable {
     /** Unread unary responses may take this multiple of the limit for watch streams. */
     private static final int RESPONSE_LIMIT_FACTOR = 8;
 
-    /** Each event loop has its own coordinator streams, so each costs CPU time: see journal/gateway-fan-out.md. */
-    private static final int EVENT_LOOP_COUNT =
-            Integer.getInteger("skyline.gatewayThreads", Runtime.getRuntime().availableProcessors() > 2 ? 2 : 1);
-
     static {
         // Netty's default records a stack trace for every 128th buffer, which takes 4% of the event loops' time.
         if (System.getProperty("io.netty.leakDetection.level") == null) {
@@ -58,15 +54,7 @@ public final class GatewayRole implements AutoCloseable {
         }
     }
 
-    /** Above the engine's priority: a loop that waits for a core looks to its clients like a failed gateway. */
-    private final EventLoopGroup eventLoops = EventLoopGroups.newEventLoopGroup(
-            EVENT_LOOP_COUNT,
-            ThreadFactories.builder("gateway")
-                    .eventLoop(true)
-                    .daemon(true)
-                    .priority(Thread.MAX_PRIORITY)
-                    .build());
-
+    private final EventLoopGroup eventLoops;
     private final NodeRuntime runtime;
     private final Executor workers;
     private final ClusterAdmin admin;
@@ -85,6 +73,14 @@ public final class GatewayRole implements AutoCloseable {
             Supplier<ClusterView> views,
             ClusterAdmin admin,
             PrometheusMeterRegistry registry) {
+        // Above the engine's priority: a loop that waits for a core looks to its clients like a failed gateway.
+        eventLoops = EventLoopGroups.newEventLoopGroup(
+                options.eventLoopCount(),
+                ThreadFactories.builder("gateway")
+                        .eventLoop(true)
+                        .daemon(true)
+                        .priority(Thread.MAX_PRIORITY)
+                        .build());
         this.runtime = runtime;
         this.workers = runtime::startVirtualThread;
         this.admin = admin;

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.api.AddPartitionsRequest;
+import com.dellwyn.skyline.api.AddPartitionsResponse;
 import com.dellwyn.skyline.api.BackupPage;
 import com.dellwyn.skyline.api.BackupRequest;
 import com.dellwyn.skyline.api.ChangePage;
@@ -211,6 +213,15 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     public void finalizeUpgrade(FinalizeUpgradeRequest request, StreamObserver<FinalizeUpgradeResponse> responses) {
         UnknownFields.requireNone(request);
         sendResult(responses, admin::finalizeUpgrade);
+    }
+
+    @Override
+    public void addPartitions(AddPartitionsRequest request, StreamObserver<AddPartitionsResponse> responses) {
+        AuditLog.setTarget(ServiceRequestContext.current(), request.getPartitionCount() + " partitions");
+        sendResult(
+                responses,
+                () -> admin.addPartitions(UnknownFields.requireNone(request))
+                        .thenApply(_ -> AddPartitionsResponse.getDefaultInstance()));
     }
 
     private <T extends Message> void sendResult(StreamObserver<T> responses, Supplier<CompletableFuture<T>> call) {

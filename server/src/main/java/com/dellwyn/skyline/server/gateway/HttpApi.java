@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.api.AddPartitionsRequest;
+import com.dellwyn.skyline.api.AddPartitionsResponse;
 import com.dellwyn.skyline.api.ChangePageRequest;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.DrainNodeResponse;
@@ -107,6 +109,7 @@ final class HttpApi {
                 HttpMethod.POST,
                 "/v1/upgrade/finalize",
                 (_, request) -> serveWithoutFields(request, admin::finalizeUpgrade));
+        addRoute(server, HttpMethod.POST, "/v1/partitions", this::addPartitions);
     }
 
     private void addRoute(ServerBuilder server, HttpMethod method, String path, HttpService service) {
@@ -242,6 +245,15 @@ final class HttpApi {
                 JsonReader.mergeObject(JsonReader.parseTree(body), Empty.newBuilder());
             }
             return call.get();
+        });
+    }
+
+    private HttpResponse addPartitions(ServiceRequestContext context, HttpRequest request) {
+        return serveJson(request, body -> {
+            AddPartitionsRequest.Builder growth = AddPartitionsRequest.newBuilder();
+            JsonReader.mergeObject(body, growth);
+            AuditLog.setTarget(context, growth.getPartitionCount() + " partitions");
+            return admin.addPartitions(growth.build()).thenApply(_ -> AddPartitionsResponse.getDefaultInstance());
         });
     }
 

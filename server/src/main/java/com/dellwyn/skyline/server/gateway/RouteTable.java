@@ -54,6 +54,7 @@ final class RouteTable {
         addCall(Scope.ADMIN, "RestoreFleet", null);
         addCall(Scope.ADMIN, "DrainNode", "/v1/nodes/:node_id/drain");
         addCall(Scope.ADMIN, "FinalizeUpgrade", "/v1/upgrade/finalize");
+        addCall(Scope.ADMIN, "AddPartitions", "/v1/partitions");
 
         for (String pattern : List.of(
                 "/healthz",

@@ -19,4 +19,13 @@ public final class Statuses {
                 .setMessage(Objects.requireNonNullElse(status.getDescription(), ""))
                 .build();
     }
+
+    /** For a node whose view is from before {@code partition} was added. */
+    public static StatusRuntimeException createUnknownPartition(int partition) {
+        return Status.UNAVAILABLE
+                .withDescription(
+                        "this node does not know partition %d, which may have been added since its last contact with control"
+                                .formatted(partition))
+                .asRuntimeException();
+    }
 }

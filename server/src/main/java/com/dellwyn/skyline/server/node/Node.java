@@ -118,8 +118,18 @@ final class Node implements AutoCloseable {
         if (config.hasRole(Roles.GATEWAY)) {
             FleetClient fleet = gatewayResources.addResource(
                     new FleetClient(channels, views, agent.getAdmin()::getClusterLoad, metrics.getRegistry(), runtime));
+            boolean runsEngines = views.get()
+                    .findMember(config.getNodeId())
+                    .filter(Roles::runsEngines)
+                    .isPresent();
             GatewayRole gateway = gatewayResources.addResource(new GatewayRole(
-                    runtime, gatewayOptions, fleet, channels, views, agent.getAdmin(), metrics.getRegistry()));
+                    runtime,
+                    gatewayOptions.fitEventLoops(runtime.getCoreCount(), runsEngines),
+                    fleet,
+                    channels,
+                    views,
+                    agent.getAdmin(),
+                    metrics.getRegistry()));
             // This runs first at a shutdown, so that load balancers notice it during the handover.
             resources.addResource(() -> gateway.announceShutdown(
                     settings.hasShutdownDelaySeconds()

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.control.ControlOptions;
+import com.dellwyn.skyline.server.control.plan.PartitionGrowthPlanner;
 import com.dellwyn.skyline.server.gateway.GatewayOptions;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.JwtSettings;
@@ -23,7 +24,7 @@ import java.util.regex.Pattern;
 
 /** A node's validated settings, with every default filled in. All methods throw {@link ConfigException}. */
 public final class NodeConfig {
-    public static final int MAX_PARTITION_COUNT = 4096;
+    public static final int MAX_PARTITION_COUNT = PartitionGrowthPlanner.MAX_PARTITION_COUNT;
     public static final int MAX_NODE_COUNT = 10_000;
 
     private static final int MAX_NODE_ID = 999_999;
@@ -41,7 +42,6 @@ public final class NodeConfig {
             .setClusterName("skyline")
             .setPublicAddress("127.0.0.1:7400")
             .setPeerAddress("127.0.0.1:7401")
-            .setPartitionCount(40)
             .setNodesPerMachine(1)
             .setIdleTimeoutSeconds((int) GatewayOptions.DEFAULT_IDLE_TIMEOUT.toSeconds())
             .setPolicy(ControlPolicy.newBuilder()
@@ -220,7 +220,9 @@ public final class NodeConfig {
             validateJwt(settings.getJwt());
         }
         requireRange("node_id", getNodeId(), 0, MAX_NODE_ID);
-        requireRange("partition_count", settings.getPartitionCount(), 1, MAX_PARTITION_COUNT);
+        if (settings.hasPartitionCount()) {
+            requireRange("partition_count", settings.getPartitionCount(), 1, MAX_PARTITION_COUNT);
+        }
         requireRange("initial_node_count", settings.getInitialNodeCount(), 1, MAX_NODE_COUNT);
         requireRange("nodes_per_machine", settings.getNodesPerMachine(), 1, 1000);
         requireRange("idle_timeout_seconds", settings.getIdleTimeoutSeconds(), 1, 86_400);

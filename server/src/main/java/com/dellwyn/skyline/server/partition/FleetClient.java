@@ -146,13 +146,7 @@ public final class FleetClient implements Fleet, AutoCloseable {
         return startLimited(
                 pollPermits,
                 MAX_PENDING_POLL_COUNT + " pending requests for changes",
-                () -> new FleetFeed(
-                                peers,
-                                leaders,
-                                confirmer,
-                                feedReader,
-                                views.get().getPartitionCount())
-                        .pollChanges(request, poll));
+                () -> new FleetFeed(peers, leaders, confirmer, feedReader, views).pollChanges(request, poll));
     }
 
     @Override
@@ -167,8 +161,7 @@ public final class FleetClient implements Fleet, AutoCloseable {
 
     @Override
     public CompletableFuture<RestoreResponse> restoreFleet(RestoreRequest request) {
-        return startRead(
-                () -> new FleetRestore(peers, leaders, router, views.get().getPartitionCount(), request).executeStep());
+        return startRead(() -> new FleetRestore(peers, leaders, router, views.get(), request).executeStep());
     }
 
     @Override

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.api.ChangePage;
 import com.dellwyn.skyline.api.ChangePageRequest;
+import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.backup.RestoreGate;
 import com.dellwyn.skyline.server.partition.export.ExportCut;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A gateway's side of one request for the changes of all partitions. It blocks. See docs/dev/change-feed.md. */
@@ -43,18 +45,19 @@ final class FleetFeed {
     private final Leaders leaders;
     private final SequenceConfirmer confirmer;
     private final FeedReader reader;
-    private final int partitionCount;
+    private final Supplier<ClusterView> views;
 
     /** By partition, why the current attempt cannot read it. */
     private final Map<Integer, Status> failures = new TreeMap<>();
 
-    FleetFeed(Peers peers, Leaders leaders, SequenceConfirmer confirmer, FeedReader reader, int partitionCount) {
+    FleetFeed(
+            Peers peers, Leaders leaders, SequenceConfirmer confirmer, FeedReader reader, Supplier<ClusterView> views) {
         runtime = peers.getRuntime();
         this.peers = peers;
         this.leaders = leaders;
         this.confirmer = confirmer;
         this.reader = reader;
-        this.partitionCount = partitionCount;
+        this.views = views;
     }
 
     /** A page without changes proves that none was acknowledged between its cut and the start of the last attempt. */
@@ -63,7 +66,8 @@ final class FleetFeed {
                 + UpdateValidator.validateRange("wait_ms", request.getWaitMs(), 0, MAX_WAIT_MS);
         long[] cut = request.getAfterCount() == 0 ? captureCurrentCut() : parseCut(request.getAfterList());
         while (true) {
-            long[] confirmed = confirmSequences();
+            cut = Arrays.copyOf(cut, Math.max(cut.length, views.get().getPartitionCount()));
+            long[] confirmed = confirmSequences(cut.length);
             // Entries without changes, such as those of handoffs, can fill a page.
             while (!listLaggingPartitions(cut, confirmed).isEmpty()) {
                 long[] after = cut;
@@ -91,7 +95,7 @@ final class FleetFeed {
     }
 
     private long[] captureCurrentCut() {
-        ExportCut cut = FleetCut.captureSummary(peers, leaders, partitionCount);
+        ExportCut cut = FleetCut.captureSummary(peers, leaders, views.get().getPartitionCount());
         if (cut.hasLockedPartition()) {
             throw RestoreGate.RESTORING.asRuntimeException();
         }
@@ -100,11 +104,13 @@ final class FleetFeed {
 
     /** A missing entry means 0, as for a partition that was added since. */
     private long[] parseCut(List<Long> after) {
+        views.get().checkPartitionKnown(after.size() - 1);
+        int partitionCount = views.get().getProbedPartitionCount();
         if (after.size() > partitionCount) {
             throw Statuses.createInvalidArgument(
                     "after has %d entries, but the cluster has %d partitions".formatted(after.size(), partitionCount));
         }
-        long[] cut = new long[partitionCount];
+        long[] cut = new long[after.size()];
         for (int partition = 0; partition < after.size(); partition++) {
             cut[partition] =
                     UpdateValidator.validateRange("after[" + partition + "]", after.get(partition), 0, Long.MAX_VALUE);
@@ -112,8 +118,11 @@ final class FleetFeed {
         return cut;
     }
 
-    private long[] confirmSequences() {
+    private long[] confirmSequences(int partitionCount) {
         long[] confirmed = Tasks.awaitResult(runtime, confirmer.confirmSequences(), CALL_TIMEOUT);
+        if (confirmed.length < partitionCount) {
+            throw Statuses.createUnknownPartition(confirmed.length);
+        }
         failures.clear();
         IntStream.range(0, partitionCount)
                 .filter(partition -> confirmed[partition] == SequenceConfirmer.UNCONFIRMED)
@@ -122,7 +131,7 @@ final class FleetFeed {
     }
 
     private List<Integer> listLaggingPartitions(long[] cut, long[] confirmed) {
-        return IntStream.range(0, partitionCount)
+        return IntStream.range(0, cut.length)
                 .filter(partition -> !failures.containsKey(partition) && cut[partition] != confirmed[partition])
                 .boxed()
                 .toList();
@@ -136,7 +145,7 @@ final class FleetFeed {
         for (int round = 0; round < MAX_ROUND_COUNT && !partitions.isEmpty(); round++) {
             readBlocks(merger, partitions);
             merger.mergeBlocks();
-            partitions = IntStream.range(0, partitionCount)
+            partitions = IntStream.range(0, after.length)
                     .filter(partition -> merger.getRemainingByteCount() > PAGE_BYTES / 4
                             && !failures.containsKey(partition)
                             && !merger.hasPendingBlocks(partition)

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.RestoreResponse;
 import com.dellwyn.skyline.api.TruckRow;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.backup.RestoreGate;
 import com.dellwyn.skyline.server.partition.export.ExportCut;
@@ -51,16 +52,18 @@ final class FleetRestore {
     private final Leaders leaders;
     private final UpdateRouter router;
     private final int partitionCount;
+    private final boolean isGrowing;
     private final RestoreRequest request;
     private final BackupSummary summary;
 
-    FleetRestore(Peers peers, Leaders leaders, UpdateRouter router, int partitionCount, RestoreRequest request) {
+    FleetRestore(Peers peers, Leaders leaders, UpdateRouter router, ClusterView view, RestoreRequest request) {
         runtime = peers.getRuntime();
         summary = request.getSummary();
         this.peers = peers;
         this.leaders = leaders;
         this.router = router;
-        this.partitionCount = partitionCount;
+        partitionCount = view.getPartitionCount();
+        isGrowing = view.isGrowing();
         this.request = request;
     }
 
@@ -108,6 +111,9 @@ final class FleetRestore {
     }
 
     private void lockPartitions(ExportCut cut) {
+        if (isGrowing && !cut.hasLockedPartition()) {
+            throw Tasks.createUnavailable("partitions are being added, and a restore begins only afterwards");
+        }
         if (countRows(cut) > 0) {
             refuseUnlessLocked(cut);
             return;

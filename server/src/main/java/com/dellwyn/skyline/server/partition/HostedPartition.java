@@ -98,6 +98,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private final Counter adoptedCounter;
     private final CompletableFuture<Replica<Effects>> replica = new CompletableFuture<>();
     private final AgeMeter ageMeter;
+    private final ClaimReader claimReader;
     private final PartitionClock clock;
     private final PartitionEpochs epochs;
     private volatile PartitionState state;
@@ -113,6 +114,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     HostedPartition(int partition, ChangeFeed feed, Environment environment) {
         runtime = environment.runtime();
+        claimReader = new ClaimReader(runtime::getMonotonicMs);
         lastUpdateMs = runtime.getMonotonicMs();
         ageMeter = new AgeMeter(runtime::getMonotonicMs);
         clock = new PartitionClock(partition, environment.clocks(), this::getReplica);
@@ -178,6 +180,10 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     /** Tells open exports that only they still keep the current rows on the heap. */
     void discardRows() {
         state.getTrucks().markDiscarded();
+    }
+
+    void releaseIdleScan() {
+        claimReader.releaseIdleScan();
     }
 
     void sampleAge() {
@@ -278,9 +284,9 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     /** Blocks. */
     Claims readClaims(ClaimsRequest request) {
         requireRestarted();
-        int partitionCount = environment.views().get().getPartitionCount();
+        int directoryCount = environment.views().get().getDirectoryCount();
         return awaitReplica(
-                        getReplica().readLinearizable(() -> ClaimReader.captureClaims(state, request, partitionCount)))
+                        getReplica().readLinearizable(() -> claimReader.captureClaims(state, request, directoryCount)))
                 .get();
     }
 
@@ -470,6 +476,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                                 remotes,
                                 remotes::readClaims,
                                 environment.views().get().getPartitionCount(),
+                                environment.views().get().getDirectoryCount(),
                                 environment.repairPermits())
                         .repairOwnership();
                 LOG.info("Partition {} has repaired the ownership of its trucks", partition);

@@ -104,7 +104,10 @@ public final class PartitionRole implements AutoCloseable {
                 () -> runtime.getTickSchedule().getEpochTick().computeDelayNanos(runtime),
                 () -> true,
                 this::closeEpoch);
-        TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeExpiredExports);
+        TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, () -> {
+            exports.removeExpiredExports();
+            partitions.values().forEach(HostedPartition::releaseIdleScan);
+        });
         TaskGuard.repeatTask(proposalExecutor, AgeMeter.SAMPLE_INTERVAL, () -> {
             partitions.values().forEach(HostedPartition::sampleAge);
             reservedByteCount = computeReservedBytes();
@@ -224,6 +227,8 @@ public final class PartitionRole implements AutoCloseable {
                 .setPartition(hosted.getPartition())
                 .setSequence(state.getSequence())
                 .setRepairing(state.getRestarts().isRepairDue(Incarnations.getIncarnation(hosted.getLeaderTerm())))
+                .setRestoring(hosted.isLockedForRestore())
+                .setHighestDependency(state.copyDependencies().keySet().stream().reduce(0, Math::max))
                 .setTruckCount(state.getTrucks().getTruckCount());
         int truckCount = state.getTrucks().getTruckCount();
         int previousCount = Objects.requireNonNullElse(reportedTruckCounts.put(hosted.getPartition(), truckCount), 0);

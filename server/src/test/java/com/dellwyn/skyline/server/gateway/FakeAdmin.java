@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.api.AddPartitionsRequest;
 import com.dellwyn.skyline.api.FinalizeUpgradeResponse;
 import com.dellwyn.skyline.api.NodeStatus;
 import com.dellwyn.skyline.api.StatusResponse;
@@ -20,6 +21,11 @@ final class FakeAdmin implements ClusterAdmin {
         return CompletableFuture.completedFuture(StatusResponse.newBuilder()
                 .addNodes(NodeStatus.newBuilder().putMetrics("load", 0.5))
                 .build());
+    }
+
+    @Override
+    public CompletableFuture<Void> addPartitions(AddPartitionsRequest request) {
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.cluster.ClusterView.ZoneRoute;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneKey;
@@ -13,6 +14,7 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.transport.Liveness;
 import com.dellwyn.skyline.server.transport.PeerChannels;
+import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
 import com.google.common.reflect.Reflection;
 import io.grpc.BindableService;
 import io.grpc.Channel;
@@ -82,11 +84,6 @@ final class GatewayFixture implements AutoCloseable {
         @Override
         public List<Integer> getReplicaNodeIds(int partition) {
             return List.of(FakeFleet.LEADER_NODE_ID, FakeFleet.LEADER_NODE_ID + 1);
-        }
-
-        @Override
-        public List<Integer> findStandbyNodeIds(ZoneKey zone, int ownerId, List<Integer> unreachableIds) {
-            return List.of();
         }
 
         @Override

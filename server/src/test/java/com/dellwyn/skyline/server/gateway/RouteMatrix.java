@@ -47,6 +47,7 @@ final class RouteMatrix {
             new Call(Scope.ADMIN, "BackupFleet", null),
             new Call(Scope.ADMIN, "RestoreFleet", null),
             new Call(Scope.ADMIN, "FinalizeUpgrade", "POST /v1/upgrade/finalize"),
+            new Call(Scope.ADMIN, "AddPartitions", "POST /v1/partitions"),
             new Call(Scope.ADMIN, "DrainNode", "POST /v1/nodes/1/drain"));
 
     /** The service itself returns these, for an empty request or with the fake fleet. */

@@ -126,7 +126,8 @@ class OwnershipRepairTest implements RemotePartitions {
             return readClaims(request);
         };
 
-        new OwnershipRepair(partition, this, claimReader, PARTITION_COUNT, repairPermits).repairOwnership();
+        new OwnershipRepair(partition, this, claimReader, PARTITION_COUNT, PARTITION_COUNT, repairPermits)
+                .repairOwnership();
 
         assertThat(freePermitCounts).containsOnly(PARTITION_COUNT - 1);
     }
@@ -231,12 +232,16 @@ class OwnershipRepairTest implements RemotePartitions {
     }
 
     private void repairOwnership(Partition partition) {
-        new OwnershipRepair(partition, this, this::readClaims, PARTITION_COUNT, repairPermits).repairOwnership();
+        new OwnershipRepair(partition, this, this::readClaims, PARTITION_COUNT, PARTITION_COUNT, repairPermits)
+                .repairOwnership();
     }
 
     private Claims readClaims(ClaimsRequest request) {
         injectFaults();
-        return ClaimReader.captureClaims(partitions.get(request.getPartition()).state, request, PARTITION_COUNT)
+        Partition partition = partitions.get(request.getPartition());
+        return partition
+                .claimReader
+                .captureClaims(partition.state, request, PARTITION_COUNT)
                 .get();
     }
 
@@ -316,6 +321,7 @@ class OwnershipRepairTest implements RemotePartitions {
     }
 
     private final class Partition implements LedPartition {
+        final ClaimReader claimReader = new ClaimReader(() -> 0);
         final int number;
         PartitionState state;
         private final List<Command> log = new ArrayList<>();

@@ -40,7 +40,9 @@ public final class TestUpdates {
                 ClusterView.class.getClassLoader(),
                 new Class<?>[] {ClusterView.class},
                 (_, method, arguments) -> switch (method.getName()) {
-                    case "getPartitionCount" -> placement.size();
+                    case "getPartitionCount", "getDirectoryCount", "getProbedPartitionCount" -> placement.size();
+                    case "isLinkDue", "isGrowing" -> false;
+                    case "checkPartitionKnown" -> null;
                     case "getNodeCount" -> 3;
                     case "getClusterId" -> "test-cluster";
                     case "getReplicaNodeIds" -> placement.get((int) arguments[0]);

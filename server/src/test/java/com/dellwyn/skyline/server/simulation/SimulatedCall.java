@@ -216,6 +216,7 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
             if (!isServerClosed) {
                 @SuppressWarnings("unchecked") // The filter keeps the type.
                 R message = (R) network.responseFilter.apply(response);
+                network.responseObserver.onRequest(serverNodeId, client.getNodeId(), message);
                 requireNonNull(server).getCpu().startTransfer(message);
                 responses.send(
                         network.responseDelay.apply(message),

@@ -32,6 +32,7 @@ public final class SimulatedNetwork {
     final Simulation simulation;
     final Set<SimulatedCall<?, ?>> openCalls = new LinkedHashSet<>();
     Observer observer = (_, _, _) -> {};
+    Observer responseObserver = (_, _, _) -> {};
     UnaryOperator<Object> requestFilter = UnaryOperator.identity();
     UnaryOperator<Object> responseFilter = UnaryOperator.identity();
     Function<Object, Duration> responseDelay = _ -> Duration.ZERO;
@@ -49,6 +50,11 @@ public final class SimulatedNetwork {
 
     public void setObserver(Observer observer) {
         this.observer = observer;
+    }
+
+    /** {@code observer} sees each response, from the server's node to the client's. */
+    public void setResponseObserver(Observer observer) {
+        responseObserver = observer;
     }
 
     /** Replaces each request with another of its type. */

@@ -1,14 +1,17 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
+import com.dellwyn.skyline.api.AddPartitionsRequest;
 import com.dellwyn.skyline.api.DrainNodeRequest;
 import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.HoldRequest;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.bench.measure.Cuts;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import com.dellwyn.skyline.server.transport.PeerChannels;
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.FormatMethod;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -17,6 +20,8 @@ import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -43,13 +48,35 @@ final class ClientHost {
     private int pendingRequestCount;
 
     ClientHost(Simulation simulation, SimulatedCluster cluster, int truckCount, Violations violations) {
+        this(simulation, cluster, truckCount, violations, cluster.settings.partitionCount());
+    }
+
+    /** The history has cuts of {@code finalPartitionCount} entries, to which the scenario may grow the cluster. */
+    ClientHost(
+            Simulation simulation,
+            SimulatedCluster cluster,
+            int truckCount,
+            Violations violations,
+            int finalPartitionCount) {
         this.simulation = simulation;
         this.cluster = cluster;
         this.violations = violations;
         process = new SimulatedProcess(simulation, NODE_ID);
         channels = cluster.network.createChannels(process);
         generator = new FleetGenerator(process, truckCount);
-        history = new History(cluster.settings.partitionCount());
+        history = new History(finalPartitionCount);
+    }
+
+    /** Returns a cut of the server in the length of the history. */
+    long[] parseCut(List<Long> cut) {
+        return Arrays.copyOf(Cuts.toArray(cut), history.getPartitionCount());
+    }
+
+    /** Returns a cut of the history as a client has it: without the added partitions, until one has a sequence. */
+    List<Long> formatCut(long[] cut) {
+        int firstCount = cluster.settings.partitionCount();
+        boolean hasGrown = Arrays.stream(cut).skip(firstCount).anyMatch(sequence -> sequence > 0);
+        return Longs.asList(hasGrown ? cut : Arrays.copyOf(cut, firstCount));
     }
 
     int drawGatewayId() {
@@ -88,7 +115,9 @@ final class ClientHost {
                             case DEADLINE_EXCEEDED -> status.getDescription() == null;
                             case NOT_FOUND -> request instanceof GetTruckRequest || request instanceof DrainNodeRequest;
                             case FAILED_PRECONDITION ->
-                                request instanceof DrainNodeRequest || request instanceof HoldRequest;
+                                request instanceof DrainNodeRequest
+                                        || request instanceof AddPartitionsRequest
+                                        || request instanceof HoldRequest;
                             case ALREADY_EXISTS -> request instanceof HoldRequest;
                             case OUT_OF_RANGE ->
                                 expectsRecovery

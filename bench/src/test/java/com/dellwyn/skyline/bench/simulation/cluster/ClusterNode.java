@@ -162,7 +162,7 @@ final class ClusterNode {
         });
     }
 
-    /** Each call goes to the machine that has the node's address at that time, which is the last byte of its host. */
+    /** Each call goes to the machine that has the node's address at that time, which is the last two bytes of its host. */
     private PeerChannels createChannels(ControlOptions options) {
         PeerChannels machines = network.createChannels(process);
         return (nodeId, lane) -> new Channel() {

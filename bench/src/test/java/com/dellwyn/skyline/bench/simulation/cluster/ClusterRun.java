@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
+import com.dellwyn.skyline.api.AddPartitionsRequest;
+import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.HistoryChecker;
 import com.dellwyn.skyline.bench.history.Promise;
@@ -38,9 +40,14 @@ final class ClusterRun {
     private boolean isLoaded = true;
 
     ClusterRun(Simulation simulation, ClusterSettings settings, Violations violations) {
+        this(simulation, settings, violations, settings.partitionCount());
+    }
+
+    ClusterRun(Simulation simulation, ClusterSettings settings, Violations violations, int finalPartitionCount) {
         this.simulation = simulation;
         cluster = new SimulatedCluster(simulation, settings);
-        clients = new ClientHost(simulation, cluster, simulation.drawElement(List.of(20, 80, 250)), violations);
+        clients = new ClientHost(
+                simulation, cluster, simulation.drawElement(List.of(20, 80, 250)), violations, finalPartitionCount);
         requests = new RequestLoad(clients);
         feeds = new FeedFollower(clients);
     }
@@ -67,6 +74,21 @@ final class ClusterRun {
                 () -> simulation.drawElement(watchers).moveRandomQuery());
         repeatWhile(() -> isLoaded, Duration.ofSeconds(2), feeds::readNextPages);
         awaitFreshQueries();
+    }
+
+    /** Repeats the request for the history's partition count until control has it. */
+    void addPartitions() {
+        int partitionCount = clients.history.getPartitionCount();
+        repeatWhile(
+                () -> cluster.getLatestView().getState().getPartitionsCount() < partitionCount,
+                Duration.ofSeconds(1),
+                () -> clients.sendRequest(
+                        clients.drawGatewayId(),
+                        SkylineGrpc.getAddPartitionsMethod(),
+                        AddPartitionsRequest.newBuilder()
+                                .setPartitionCount(partitionCount)
+                                .build(),
+                        (_, status) -> simulation.log("adding partitions returns %s", status.getCode())));
     }
 
     void stopLoad() {

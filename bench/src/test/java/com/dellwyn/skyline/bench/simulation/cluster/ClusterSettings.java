@@ -49,14 +49,15 @@ record ClusterSettings(
 
     /** The simulated network routes by node id, and opens no socket. */
     static String formatPeerAddress(int nodeId) {
-        return "127.0.0." + nodeId + ":7401";
+        return "127.0.%d.%d:7401".formatted(nodeId / 256, nodeId % 256);
     }
 
-    /** Returns the last byte of the host of {@code peerAddress}, or an id that no machine has. */
+    /** Returns the last two bytes of the host of {@code peerAddress}, or an id that no machine has. */
     static int findMachineId(Optional<String> peerAddress) {
         return peerAddress
-                .map(address -> (int)
-                        InetAddresses.forString(HostPort.parse(address).host()).getAddress()[3])
+                .map(address -> InetAddresses.coerceToInteger(
+                                InetAddresses.forString(HostPort.parse(address).host()))
+                        & 0xffff)
                 .orElse(UNKNOWN_MACHINE_ID);
     }
 }

@@ -57,7 +57,7 @@ final class ClusterSimulationTest {
         requireNoViolation(violations -> new SingleEventScenario(simulation, kind, violations).runPhases());
     }
 
-    private static void requireNoViolation(Consumer<Violations> scenario) {
+    static void requireNoViolation(Consumer<Violations> scenario) {
         Violations violations = new Violations();
         try {
             scenario.accept(violations);

@@ -45,7 +45,7 @@ final class FeedFollower {
     }
 
     void readNextPages() {
-        IntStream.range(0, readCut.length).forEach(this::readNextPage);
+        IntStream.range(0, clients.cluster.getLatestView().getPartitionCount()).forEach(this::readNextPage);
     }
 
     private void readNextPage(int partition) {

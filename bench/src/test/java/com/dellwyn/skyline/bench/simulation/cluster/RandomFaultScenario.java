@@ -15,12 +15,18 @@ final class RandomFaultScenario {
 
     private final Simulation simulation;
     private final ClusterRun run;
+    private final int addedPartitionCount;
     private final SequencedSet<Integer> lostDiskNodeIds = new LinkedHashSet<>();
 
     /** Includes every update that was acknowledged before the last disk loss. */
     private long[] lastLossCut = {};
 
     RandomFaultScenario(Simulation simulation, Violations violations) {
+        this(simulation, violations, 0);
+    }
+
+    RandomFaultScenario(Simulation simulation, Violations violations, int addedPartitionCount) {
+        this.addedPartitionCount = addedPartitionCount;
         this.simulation = simulation;
         ClusterSettings settings = new ClusterSettings(
                 simulation.getRandom().nextInt(3, 7),
@@ -30,7 +36,7 @@ final class RandomFaultScenario {
                 simulation.drawElement(List.of(1, 2, 4)),
                 simulation.drawElement(List.of(0.1, 1.0, 3.0)),
                 simulation.drawDuration(0.2, 20));
-        run = new ClusterRun(simulation, settings, violations);
+        run = new ClusterRun(simulation, settings, violations, settings.partitionCount() + addedPartitionCount);
     }
 
     /** Gives most queries a window. */
@@ -46,6 +52,9 @@ final class RandomFaultScenario {
         faults.start(simulation.drawDuration(2_000, 12_000));
         scheduleOptionalAction(this::drainNode);
         scheduleOptionalAction(run.cluster::addNode);
+        if (addedPartitionCount > 0) {
+            simulation.schedule(simulation.getRandom().nextLong(FAULT_PHASE.toNanos() / 3), run::addPartitions);
+        }
         simulation.runFor(FAULT_PHASE);
         faults.stop();
         run.awaitRecovery();

@@ -123,7 +123,7 @@ final class RequestLoad {
                 ExportRequest.getDefaultInstance(),
                 (response, _) -> response.ifPresent(page -> history.exports.add(new History.Export(
                         simulation.getTimeNs(),
-                        Cuts.toArray(page.getCutList()),
+                        clients.parseCut(page.getCutList()),
                         page.getTrucksList().stream()
                                 .map(PackedRecords::packUpdate)
                                 .toList()))));
@@ -155,7 +155,7 @@ final class RequestLoad {
         long[] startCut = getAcknowledgedCut();
         clients.cluster.runOnGateway(clients.drawGatewayId(), fleet -> {
             long[] sequences = fleet.confirmSequences().join();
-            for (int partition = 0; partition < startCut.length; partition++) {
+            for (int partition = 0; partition < sequences.length; partition++) {
                 clients.checkPromise(
                         Promise.NO_MIXING,
                         sequences[partition] == SequenceConfirmer.UNCONFIRMED
@@ -173,14 +173,14 @@ final class RequestLoad {
         Subscribe query = clients.generator.drawQuery();
         boolean hasMinCut = simulation.drawBoolean(0.3);
         SkylineRequest request = MessageFields.copyCommonFields(query, SkylineRequest.newBuilder())
-                .addAllMinCut(hasMinCut ? Longs.asList(startCut) : List.of())
+                .addAllMinCut(hasMinCut ? clients.formatCut(startCut) : List.of())
                 .build();
         clients.sendRequest(
                 clients.drawGatewayId(),
                 SkylineGrpc.getQuerySkylineMethod(),
                 request,
                 (response, _) -> response.ifPresent(answer -> {
-                    long[] cut = Cuts.toArray(answer.getCutList());
+                    long[] cut = clients.parseCut(answer.getCutList());
                     clients.checkPromise(
                             hasMinCut ? Promise.MONOTONIC_CUTS : Promise.API_RULES,
                             Cuts.includesCut(cut, startCut) || (answer.getStale() && !hasMinCut),

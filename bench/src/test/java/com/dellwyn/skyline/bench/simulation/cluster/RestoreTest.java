@@ -118,11 +118,12 @@ final class RestoreTest {
         assertThat(SeedRunner.findViolations(30, simulation -> {
                     ScriptedCluster target = new ScriptedCluster(simulation);
                     List<RestoreRequest> requests = listRequests(backup, false);
-                    var begin = target.cluster.getNode(2).getFleet().restoreFleet(requests.getFirst());
-                    simulation.runFor(Duration.ofNanos(simulation.getRandom().nextLong(30_000_000)));
-                    boolean isApplied = target.applyUpdate(
-                                    createTruck("live-" + simulation.getRandom().nextInt(8)))
-                            .getApplied();
+                    CompletableFuture<Void> start = new CompletableFuture<>();
+                    var begin = start.thenCompose(
+                            _ -> target.cluster.getNode(2).getFleet().restoreFleet(requests.getFirst()));
+                    simulation.schedule(simulation.getRandom().nextLong(60_000_000), () -> start.complete(null));
+                    simulation.runFor(Duration.ofMillis(30));
+                    boolean isApplied = target.applyUpdate(createTruck("live")).getApplied();
                     Status.Code code = target.awaitStatus(begin).getCode();
                     restoreCodes.add(code);
 

@@ -160,7 +160,10 @@ final class SimulatedCluster {
             }
         }
         StateView view = getLatestView();
-        for (int groupId = ReplicaHost.CONTROL_GROUP_ID; groupId < settings.partitionCount(); groupId++) {
+        if (view.isGrowing()) {
+            return "the growth is at " + view.getState().getGrowth().getStage();
+        }
+        for (int groupId = ReplicaHost.CONTROL_GROUP_ID; groupId < view.getPartitionCount(); groupId++) {
             GroupPlacement group = view.getPlacement(groupId);
             if (group.getMovingSinceVersion() != 0
                     || StateView.getVoterNodeIds(group).size() != 3) {

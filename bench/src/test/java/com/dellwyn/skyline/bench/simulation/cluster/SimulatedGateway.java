@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
+import com.dellwyn.skyline.api.AddPartitionsRequest;
+import com.dellwyn.skyline.api.AddPartitionsResponse;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.DrainNodeRequest;
@@ -115,6 +117,13 @@ final class SimulatedGateway extends SkylineGrpc.SkylineImplBase {
     @Override
     public void getChanges(ChangesRequest request, StreamObserver<ChangesResponse> responses) {
         sendResult(() -> fleet.getChanges(request), responses);
+    }
+
+    @Override
+    public void addPartitions(AddPartitionsRequest request, StreamObserver<AddPartitionsResponse> responses) {
+        sendResult(
+                () -> admin.addPartitions(request).thenApply(_ -> AddPartitionsResponse.getDefaultInstance()),
+                responses);
     }
 
     @Override

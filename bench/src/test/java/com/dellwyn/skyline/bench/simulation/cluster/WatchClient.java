@@ -15,6 +15,7 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -198,6 +199,9 @@ final class WatchClient {
             hasMessage = true;
             for (PackedFrame frame : message.getFramesList()) {
                 cut = cut.clone();
+                if (frame.getCutDeltaCount() > 0) {
+                    Arrays.fill(cut, frame.getCutDeltaCount(), cut.length, 0);
+                }
                 for (int partition = 0; partition < frame.getCutDeltaCount(); partition++) {
                     cut[partition] += frame.getCutDelta(partition);
                 }

@@ -60,9 +60,9 @@ final class WatchedQuery implements PackedChanges.Visitor {
         revisionOffset = revisions.size() - 1;
         Subscribe.Builder subscribe = revisions.getLast().toBuilder();
         if (canResume && !resumeToken.isEmpty()) {
-            subscribe.setResume(Resume.newBuilder().setToken(resumeToken).addAllCut(Longs.asList(cut)));
+            subscribe.setResume(Resume.newBuilder().setToken(resumeToken).addAllCut(clients.formatCut(cut)));
         } else {
-            subscribe.addAllMinCut(Longs.asList(cut));
+            subscribe.addAllMinCut(clients.formatCut(cut));
             answeredRevision = 0;
         }
         return WatchCommand.newBuilder().setSubscribe(subscribe).build();

@@ -22,28 +22,47 @@ import java.util.Map;
 final class InitialPlacement {
     private static final int PEER_COUNT = 4;
 
+    private static final int MIN_DEFAULT_PARTITION_COUNT = 40;
+
+    /** Larger partitions have more witnesses, and each further one lengthens every cut. */
+    private static final int MAX_DEFAULT_PARTITION_COUNT = 128;
+
+    /** For all roles, with a partition of 50,000 trucks that report every 5 s. */
+    private static final double CORES_PER_PARTITION = 3.5;
+
     /** By node, its peers, each once per shared partition. */
     private final Map<Integer, Multiset<Integer>> peersByNode = new HashMap<>();
 
     private InitialPlacement() {}
 
-    /** The preferred leaders are spread evenly too. */
-    static List<GroupPlacement> placePartitions(List<Member> members, int partitionCount) {
+    /** The first core of each node does not count, because a cluster of many small nodes is limited by its messages. */
+    static int selectPartitionCount(List<Member> members) {
+        int coreCount = members.stream()
+                .mapToInt(member -> Math.max(0, member.getCoreCount() - 1))
+                .sum();
+        return Math.clamp(
+                (int) (coreCount / CORES_PER_PARTITION), MIN_DEFAULT_PARTITION_COUNT, MAX_DEFAULT_PARTITION_COUNT);
+    }
+
+    /** Returns the partitions that follow {@code existingGroups}. The preferred leaders are spread evenly too. */
+    static List<GroupPlacement> placePartitions(
+            List<Member> members, List<GroupPlacement> existingGroups, int partitionCount) {
         InitialPlacement placement = new InitialPlacement();
         ReplicaSelector selector = new ReplicaSelector(members, Roles.PARTITION);
         Map<Integer, Integer> leaderCounts = new HashMap<>();
         List<GroupPlacement> partitions = new ArrayList<>();
-        for (int partition = 0; partition < partitionCount; partition++) {
+        for (GroupPlacement group : existingGroups) {
+            placement.recordGroup(group.getTargetNodeIdsList(), selector);
+            leaderCounts.merge(group.getTargetNodeIds(0), 1, Integer::sum);
+        }
+        for (int partition = existingGroups.size(); partition < partitionCount; partition++) {
             selector.setGroupCount(partition + 1);
             List<Integer> nodeIds = new ArrayList<>();
             for (int index = 0; index < ReplicaPlanner.REPLICA_COUNT; index++) {
                 selector.selectNode(nodeIds, id -> placement.computeCost(id, nodeIds, partitionCount))
                         .ifPresent(nodeIds::add);
             }
-            for (int nodeId : nodeIds) {
-                selector.adjustReplicaCount(nodeId, 1);
-                nodeIds.stream().filter(id -> id != nodeId).forEach(placement.getPeers(nodeId)::add);
-            }
+            placement.recordGroup(nodeIds, selector);
             nodeIds.sort(Comparator.comparingInt(nodeId -> leaderCounts.getOrDefault(nodeId, 0)));
             leaderCounts.merge(nodeIds.getFirst(), 1, Integer::sum);
             partitions.add(ReplicaPlanner.createPlacement(partition, nodeIds));
@@ -60,6 +79,13 @@ final class InitialPlacement {
                     int index = (int) ((tile.minU() + 2 * tile.minV()) / ZoneDividers.MAX_TILE_SIDE) + tile.face();
                     return new Leaf(tile, List.of(coordinatorIds.get(Math.floorMod(index, coordinatorIds.size()))));
                 });
+    }
+
+    private void recordGroup(List<Integer> nodeIds, ReplicaSelector selector) {
+        for (int nodeId : nodeIds) {
+            selector.adjustReplicaCount(nodeId, 1);
+            nodeIds.stream().filter(id -> id != nodeId).forEach(getPeers(nodeId)::add);
+        }
     }
 
     /** Counts the partitions that {@code nodeId} shares with {@code keptIds}, and more than all for a peer too many. */

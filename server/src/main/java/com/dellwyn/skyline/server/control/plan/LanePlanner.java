@@ -33,7 +33,7 @@ final class LanePlanner {
         this.members = members;
         getDomain = members.stream().map(Member::getSite).distinct().count() > 1 ? Member::getSite : Member::getMachine;
         workersByDomain = members.stream()
-                .filter(member -> !listActiveRoles(member).isEmpty())
+                .filter(Roles::runsEngines)
                 .collect(Collectors.groupingBy(getDomain, LinkedHashMap::new, Collectors.toList()));
     }
 
@@ -57,7 +57,7 @@ final class LanePlanner {
             addDomain(domain, countPeers(domain, smallestLane) < countPeers(domain, lane) ? smallestLane : lane);
         }
         return members.stream()
-                .map(member -> listActiveRoles(member).isEmpty()
+                .map(member -> !Roles.runsEngines(member)
                         ? member.toBuilder().clearLane().build()
                         : member.toBuilder()
                                 .setLane(lanesByDomain.getOrDefault(getDomain.apply(member), 0))

@@ -50,9 +50,10 @@ public final class Planner {
         this.policy = policy;
     }
 
-    /** Returns version 1, or empty while {@code reporters}, sorted by id, lack a partition or a coordinator role. */
+    /** Returns version 1, or empty while {@code reporters}, sorted by id, lack a partition or a coordinator role. A {@code configuredCount} of 0 selects the partition count by their size. */
     public static Optional<ClusterState> createInitialState(
-            String clusterId, List<Member> reporters, List<Integer> founderIds, int partitionCount) {
+            String clusterId, List<Member> reporters, List<Integer> founderIds, int configuredCount) {
+        int partitionCount = configuredCount > 0 ? configuredCount : InitialPlacement.selectPartitionCount(reporters);
         List<Member> members = LanePlanner.assignLanes(
                 new RolePlanner(reporters, founderIds, _ -> false, new ReplicaCapacity(List.of(), List.of()))
                         .planRoles(false, partitionCount, 0, 1));
@@ -76,7 +77,7 @@ public final class Planner {
                 .addAllMembers(members)
                 .setDivided(members.size() > RolePlanner.MAX_UNDIVIDED_NODE_COUNT)
                 .setControlGroup(ReplicaPlanner.createPlacement(ReplicaHost.CONTROL_GROUP_ID, founderIds))
-                .addAllPartitions(InitialPlacement.placePartitions(members, partitionCount))
+                .addAllPartitions(InitialPlacement.placePartitions(members, List.of(), partitionCount))
                 .addAllZones(InitialPlacement.placeZones(coordinatorIds).encode())
                 .build());
     }
@@ -126,6 +127,7 @@ public final class Planner {
             if (trucks.isPresent()) {
                 next = RegionPlanner.planRegions(next, trucks.get(), policy.getRegionSkewLimit(), history);
             }
+            next = PartitionGrowthPlanner.advanceGrowth(next, observation, trucks, history);
             next = endInitializationIfDue(next);
             transfers = new LeaderBalancer(observation, history, pacer).planTransfers(next);
         }
@@ -228,6 +230,7 @@ public final class Planner {
                 state.getControlGroup().getTargetNodeIdsList(),
                 nodeId -> isGone(nodeId, observation),
                 new ReplicaCapacity(state.getPartitionsList(), observation.getLiveReports()));
+        planner.growBusyPools(observation, history);
         List<Member> members = LanePlanner.assignLanes(planner.planRoles(
                 state.getDivided(), state.getPartitionsCount(), shardCount, policy.getZoneReplicas()));
         return state.toBuilder()

@@ -5,10 +5,17 @@ import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
 import com.dellwyn.skyline.server.cluster.KdTree.Node;
 import com.dellwyn.skyline.server.cluster.KdTree.Split;
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -33,7 +40,7 @@ final class RegionPlanner {
 
     static ClusterState planRegions(ClusterState state, Samples trucks, double skewLimit, History history) {
         double truckCount = trucks.sumWeights();
-        int partitionCount = state.getPartitionsCount();
+        int partitionCount = StateView.getRegionCount(state);
         if (state.getRegionsCount() == 0) {
             return truckCount < MIN_OVERLOADED_TRUCK_COUNT
                     ? state
@@ -49,6 +56,48 @@ final class RegionPlanner {
         }
         history.recordAction(HISTORY_KEY);
         return setMap(state, redrawMap(regions, partitionCount, trucks, limit, maxTruckCount), truckCount);
+    }
+
+    /** Gives the partitions that were added their share of the fleet. A small fleet needs no map for that. */
+    static ClusterState spreadRegions(ClusterState state, Samples trucks, History history) {
+        if (state.getRegionsCount() == 0 || trucks.sumWeights() < MIN_OVERLOADED_TRUCK_COUNT) {
+            return state.toBuilder().clearRegions().build();
+        }
+        history.recordAction(HISTORY_KEY);
+        return setMap(
+                state,
+                createSimilarMap(KdTree.decode(state.getRegionsList()), trucks, state.getPartitionsCount()),
+                trucks.sumWeights());
+    }
+
+    /** Draws a new map, and numbers its regions so that many trucks keep the partition that they have in {@code previous}. */
+    private static KdTree createSimilarMap(KdTree previous, Samples trucks, int partitionCount) {
+        record Overlap(int region, int previousRegion) {}
+        KdTree regions = createMap(trucks, partitionCount);
+        Map<Overlap, Double> weights = new LinkedHashMap<>();
+        trucks.samples()
+                .forEach(sample -> weights.merge(
+                        new Overlap(
+                                regions.findLeaf(sample.point()).values().getFirst(),
+                                previous.findLeaf(sample.point()).values().getFirst()),
+                        sample.weight(),
+                        Double::sum));
+        SequencedSet<Integer> freePartitions =
+                IntStream.range(0, partitionCount).boxed().collect(Collectors.toCollection(TreeSet::new));
+        Map<Integer, Integer> partitionsByRegion = new HashMap<>();
+        weights.entrySet().stream()
+                .sorted(Map.Entry.<Overlap, Double>comparingByValue().reversed())
+                .map(Map.Entry::getKey)
+                .forEachOrdered(overlap -> {
+                    if (!partitionsByRegion.containsKey(overlap.region())
+                            && freePartitions.remove(overlap.previousRegion())) {
+                        partitionsByRegion.put(overlap.region(), overlap.previousRegion());
+                    }
+                });
+        return regions.replaceLeaves(leaf -> new Leaf(
+                leaf.tile(),
+                List.of(partitionsByRegion.computeIfAbsent(
+                        leaf.values().getFirst(), _ -> freePartitions.removeFirst()))));
     }
 
     private static ClusterState setMap(ClusterState state, KdTree regions, double truckCount) {
@@ -69,7 +118,7 @@ final class RegionPlanner {
         double share = trucks.sumWeights() / partitionCount;
         KdTree localRedraw = KdTree.create(
                 tile -> redrawSubtree(regions.faces().get(tile.face()), trucks.selectFace(tile.face()), limit, share));
-        for (KdTree candidate : List.of(localRedraw, createMap(trucks, partitionCount))) {
+        for (KdTree candidate : List.of(localRedraw, createSimilarMap(regions, trucks, partitionCount))) {
             if (findMaxTruckCount(candidate, partitionCount, trucks) <= MIN_IMPROVEMENT * maxTruckCount) {
                 return candidate;
             }

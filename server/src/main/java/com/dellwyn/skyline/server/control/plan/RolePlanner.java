@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.control.plan;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.NodeReport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -32,6 +33,13 @@ final class RolePlanner {
     private static final double GATEWAY_CORES_PER_PARTITION = 0.65;
     private static final double ZONES_PER_PARTITION = 0.7;
     private static final double CORES_PER_ZONE = 1.1;
+
+    /** A pool above this share of its cores for {@link #BUSY_DURATION_MS} grows by a quarter, since a failover needs the rest. */
+    private static final double MAX_POOL_UTILIZATION = 0.6;
+
+    private static final long BUSY_DURATION_MS = 20_000;
+
+    private record BusyKey(String role, int coreCount) {}
 
     private final List<Member> members;
     private final Collection<Integer> controlIds;
@@ -68,6 +76,25 @@ final class RolePlanner {
                         && countActiveRoles(member) == 0
                         && Observation.isAvailable(member)
                         && !planner.isReserved(member));
+    }
+
+    /** Adds spares to the pools whose load exceeds the estimate of {@link #planRoles}. */
+    void growBusyPools(Observation observation, History history) {
+        for (String role : POOLED_ROLES) {
+            List<Member> pool = members.stream()
+                    .filter(member -> Roles.isActive(member, role) && isRetained(member))
+                    .toList();
+            int coreCount = pool.stream().mapToInt(RolePlanner::getCoreCount).sum();
+            double usedCores = pool.stream()
+                    .flatMap(member -> observation.findReport(member.getNodeId()).stream())
+                    .filter(report -> !report.getWarmingUp())
+                    .mapToDouble(NodeReport::getUsedCores)
+                    .sum();
+            if (history.hasPersisted(
+                    new BusyKey(role, coreCount), usedCores > MAX_POOL_UTILIZATION * coreCount, BUSY_DURATION_MS)) {
+                fillPool(role, coreCount + Math.ceilDiv(coreCount, 4));
+            }
+        }
     }
 
     /** Returns the members with their idle roles. {@code wasDivided} is whether the last round has formed pools. */

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
@@ -31,50 +32,66 @@ public final class Cut {
     }
 
     /** Validates a client's {@code min_cut}, and throws INVALID_ARGUMENT for a wrong length or a negative entry. */
-    static Cut parseMinCut(List<Long> minCut, int partitionCount) {
-        if (!minCut.isEmpty() && minCut.size() != partitionCount) {
+    static Cut parseMinCut(List<Long> minCut, ClusterView view) {
+        view.checkPartitionKnown(minCut.size() - 1);
+        if (!minCut.isEmpty() && !view.listCutLengths().contains(minCut.size())) {
             throw Statuses.createInvalidArgument("min_cut has %d entries, but must have 0 or %d, one per partition"
-                    .formatted(minCut.size(), partitionCount));
+                    .formatted(minCut.size(), view.getPartitionCount()));
         }
-        return minCut.isEmpty() ? EMPTY : parseCut("min_cut", minCut, partitionCount);
+        return minCut.isEmpty() ? EMPTY : parseCut("min_cut", minCut, view);
     }
 
-    /** The same for a {@code field} that must not be empty. */
-    static Cut parseCut(String field, List<Long> sequences, int partitionCount) {
-        if (sequences.size() != partitionCount) {
+    /** The same for a {@code field} that must not be empty. A cut from before partitions were added stays valid. */
+    static Cut parseCut(String field, List<Long> sequences, ClusterView view) {
+        view.checkPartitionKnown(sequences.size() - 1);
+        if (!view.listCutLengths().contains(sequences.size())) {
             throw Statuses.createInvalidArgument("%s has %d entries, but must have %d, one per partition"
-                    .formatted(field, sequences.size(), partitionCount));
+                    .formatted(field, sequences.size(), view.getPartitionCount()));
         }
-        for (int partition = 0; partition < partitionCount; partition++) {
+        for (int partition = 0; partition < sequences.size(); partition++) {
             if (sequences.get(partition) < 0) {
                 throw Statuses.createInvalidArgument(
                         "%s[%d] is %d, but must be at least 0".formatted(field, partition, sequences.get(partition)));
             }
         }
-        return create(partitionCount, sequences::get);
+        return create(sequences.size(), sequences::get);
     }
 
-    /** Returns the least cut that covers both. This cut must not be {@link #EMPTY}. */
+    /** Returns the least cut that covers both. */
     Cut uniteWith(Cut other) {
-        return create(sequences.length, partition -> Math.max(sequences[partition], other.getSequence(partition)));
+        return create(
+                Math.max(sequences.length, other.sequences.length),
+                partition -> Math.max(getSequence(partition), other.getSequence(partition)));
     }
 
     int getPartitionCount() {
         return sequences.length;
     }
 
-    /** Returns 0 for every partition of {@link #EMPTY}. */
+    /** Returns 0 for a partition that this cut lacks. */
     long getSequence(int partition) {
-        return sequences.length == 0 ? 0 : sequences[partition];
+        return partition < sequences.length ? sequences[partition] : 0;
     }
 
     boolean covers(Cut other) {
         for (int partition = 0; partition < other.sequences.length; partition++) {
-            if (sequences[partition] < other.sequences[partition]) {
+            if (getSequence(partition) < other.sequences[partition]) {
                 return false;
             }
         }
         return true;
+    }
+
+    /**
+     * Returns whether this cut of a zone has every update that {@code confirmed} has. The partitions that this cut lacks have
+     * no updates before it, whereas those that {@code confirmed} lacks may have any. See docs/dev/adding-partitions.md.
+     */
+    boolean coversProbe(Cut confirmed) {
+        return sequences.length <= confirmed.sequences.length && covers(confirmed.getPrefix(sequences.length));
+    }
+
+    Cut getPrefix(int partitionCount) {
+        return partitionCount >= sequences.length ? this : new Cut(Arrays.copyOf(sequences, partitionCount));
     }
 
     /** Returns whether any sequence is from another log than that of {@code known}. */
@@ -93,7 +110,7 @@ public final class Cut {
 
     /** Throws OUT_OF_RANGE if {@code confirmed}, which was probed after this min_cut arrived, lies below it or in other logs. */
     void requireReachedBy(Cut confirmed) {
-        for (int partition = 0; partition < sequences.length; partition++) {
+        for (int partition = 0; partition < Math.min(sequences.length, confirmed.sequences.length); partition++) {
             long reached = confirmed.sequences[partition];
             Sequences.requireSameLog("min_cut[" + partition + "]", sequences[partition], reached);
             if (reached != UNCONFIRMED && reached < sequences[partition]) {

@@ -34,8 +34,7 @@ final class Explainer {
     /** Blocks the calling thread. */
     ExplainResponse explainTruck(ExplainRequest request) {
         QueryDefinition definition = QueryDefinition.parse(request);
-        Cut minCut =
-                Cut.parseMinCut(request.getMinCutList(), services.views().get().getPartitionCount());
+        Cut minCut = Cut.parseMinCut(request.getMinCutList(), services.views().get());
         Cut confirmed = services.freshness().confirmCut().join();
         minCut.requireReachedBy(confirmed);
         GetTruckResponse latest = fleet.getTruck(request.getTruckId()).join();
@@ -44,11 +43,11 @@ final class Explainer {
             if (!request.hasThreshold()) {
                 requireEquipment(read.getTruck(), definition.selector().getEquipment());
             }
-            Cut requiredCut = Cut.create(
-                    confirmed.getPartitionCount(),
-                    partition -> Math.max(
-                            Math.max(minCut.getSequence(partition), confirmed.getSequence(partition)),
-                            partition == read.getPartition() ? read.getSequence() : 0));
+            Cut requiredCut = minCut.uniteWith(
+                            confirmed.getPrefix(services.views().get().getRegionCount()))
+                    .uniteWith(Cut.create(
+                            read.getPartition() + 1,
+                            partition -> partition == read.getPartition() ? read.getSequence() : 0));
             ExplainResponse response;
             QueryDefinition admitted = services.selectorQuota().acquireSelector(definition);
             try {

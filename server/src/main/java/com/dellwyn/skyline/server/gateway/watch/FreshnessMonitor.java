@@ -164,12 +164,12 @@ final class FreshnessMonitor {
 
     boolean isStale(Cut cut) {
         Cut minimum = findMinimumFreshCut();
-        return minimum == null || !cut.covers(minimum);
+        return minimum == null || !cut.coversProbe(minimum);
     }
 
     /** Returns whether {@code cut} may lack an update from before the call whose {@link #confirmCut} gave {@code confirmed}. */
     boolean isStaleForCall(Cut cut, Cut confirmed) {
-        return !confirmed.isFullyConfirmed() || !cut.covers(confirmed) || isStale(cut);
+        return !confirmed.isFullyConfirmed() || !cut.coversProbe(confirmed) || isStale(cut);
     }
 
     boolean isEveryPartitionConfirmed() {
@@ -189,7 +189,7 @@ final class FreshnessMonitor {
     /** Returns an upper bound on the age of {@code cut}, capped at {@link #VALIDITY_NANOS}. */
     synchronized long computeAgeNanos(Cut cut) {
         for (Probe probe : probes.reversed()) {
-            if (probe.confirmed().isFullyConfirmed() && cut.covers(probe.confirmed())) {
+            if (probe.confirmed().isFullyConfirmed() && cut.coversProbe(probe.confirmed())) {
                 return Math.min(VALIDITY_NANOS, nanoClock.getAsLong() - probe.sentNanos());
             }
         }
@@ -260,7 +260,8 @@ final class FreshnessMonitor {
 
     private long findOldestConfirmedSequence(int partition) {
         for (Probe probe : probes) {
-            if (probe.confirmed().getSequence(partition) != Cut.UNCONFIRMED) {
+            if (partition < probe.confirmed().getPartitionCount()
+                    && probe.confirmed().getSequence(partition) != Cut.UNCONFIRMED) {
                 return probe.confirmed().getSequence(partition);
             }
         }

@@ -30,8 +30,7 @@ final class OneShotQuery implements FrameSink {
         this.services = services;
         this.definition = QueryDefinition.parse(
                 MessageFields.copyCommonFields(request, Subscribe.newBuilder()).build());
-        this.minCut =
-                Cut.parseMinCut(request.getMinCutList(), services.views().get().getPartitionCount());
+        this.minCut = Cut.parseMinCut(request.getMinCutList(), services.views().get());
     }
 
     /** Runs the query on {@code loop}, whose thread is {@code eventLoop}, and expands its answer on {@code workers}. */
@@ -44,7 +43,13 @@ final class OneShotQuery implements FrameSink {
                             WatchSession session = loop.openSession(this);
                             var _ = firstFrame.whenCompleteAsync((_, _) -> session.unsubscribeAndClose(), eventLoop);
                             session.addQuery(
-                                    new Query(session, "one-shot", definition, minCut, confirmed),
+                                    new Query(
+                                            session,
+                                            "one-shot",
+                                            definition,
+                                            minCut,
+                                            confirmed.getPrefix(
+                                                    services.views().get().getRegionCount())),
                                     OpeningWindow.Priority.INTERACTIVE);
                             return firstFrame.thenApplyAsync(frame -> createResponse(frame, confirmed), workers);
                         },

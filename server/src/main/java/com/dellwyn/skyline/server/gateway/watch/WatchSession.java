@@ -4,6 +4,8 @@ import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.WatchCommand;
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.gateway.watch.StreamBudget.Account;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
@@ -381,13 +383,13 @@ public final class WatchSession {
                     .asRuntimeException();
         }
         QueryDefinition definition = QueryDefinition.parse(request);
-        int partitionCount = services.views().get().getPartitionCount();
-        Cut minCut = Cut.parseMinCut(request.getMinCutList(), partitionCount);
+        ClusterView view = services.views().get();
+        Cut minCut = Cut.parseMinCut(request.getMinCutList(), view);
         Query query = new Query(this, queryId, definition, minCut, Cut.EMPTY);
         if (request.hasResume()) {
             query.setHeldAnswer(
                     ResumeTokens.parseToken(request.getResume().getToken()),
-                    Cut.parseCut("resume.cut", request.getResume().getCutList(), partitionCount));
+                    Cut.parseCut("resume.cut", request.getResume().getCutList(), view));
         }
         addQuery(query, OpeningWindow.Priority.BULK);
     }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.export;
 
+import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.backup.RestoreGate;
 import com.dellwyn.skyline.server.proto.partition.Capture;
 import java.util.List;
@@ -22,6 +23,9 @@ public final class ExportCut {
         Set<Integer> lagging = new TreeSet<>();
         for (Capture capture : captures) {
             capture.getDependenciesMap().forEach((partition, sequence) -> {
+                if (partition >= captures.size()) {
+                    throw Statuses.createUnknownPartition(partition);
+                }
                 if (captures.get(partition).getSequence() < sequence) {
                     lagging.add(partition);
                 }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.feed;
 
 import com.dellwyn.skyline.api.ChangePage;
+import com.dellwyn.skyline.server.model.Statuses;
 import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -75,6 +76,12 @@ public final class FeedMerger {
     }
 
     private boolean hasDependencies(FeedBlocks.Block block) {
+        block.header().dependencies().keySet().stream()
+                .filter(partition -> partition >= cut.length)
+                .findAny()
+                .ifPresent(partition -> {
+                    throw Statuses.createUnknownPartition(partition);
+                });
         return block.header().dependencies().entrySet().stream()
                 .allMatch(dependency -> cut[dependency.getKey()] >= dependency.getValue());
     }

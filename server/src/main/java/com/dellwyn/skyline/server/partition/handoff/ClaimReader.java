@@ -11,23 +11,47 @@ import com.dellwyn.skyline.server.proto.partition.Claims;
 import com.dellwyn.skyline.server.proto.partition.ClaimsRequest;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.proto.partition.PeerPosition;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Answers the requests of an {@link OwnershipRepair}. */
+/**
+ * Answers the requests of all {@link OwnershipRepair}s for one replica. After a recovery every partition asks for a scan, so
+ * one scan serves them all. Thread-safe.
+ */
 public final class ClaimReader {
-    private ClaimReader() {}
+    /** By partition, the rows and pointers that concern its repair. */
+    private record Scan(ListMultimap<Integer, byte[]> rowsByPartition, IdFilter filter) {}
 
-    /** Reads {@code state}. The supplier does the scan of a bucket later, on any thread. */
-    public static Supplier<Claims> captureClaims(PartitionState state, ClaimsRequest request, int partitionCount) {
+    private record SharedScan(long sequence, Supplier<Scan> result) {}
+
+    private static final long SCAN_RETENTION_MS = 20_000;
+
+    private final LongSupplier clockMs;
+    private volatile @Nullable SharedScan sharedScan;
+    private volatile long lastScanUseMs;
+
+    public ClaimReader(LongSupplier clockMs) {
+        this.clockMs = clockMs;
+    }
+
+    /** Reads {@code state} on its thread. The supplier does the rest later, on any thread. */
+    public Supplier<Claims> captureClaims(PartitionState state, ClaimsRequest request, int directoryCount) {
         if (state.getRestarts().isFencing(request.getPartition())) {
-            return () -> {
-                throw Tasks.createUnavailable(
-                        "partition " + request.getPartition() + " has not fenced its lost entries");
-            };
+            return refuseRequest("partition " + request.getPartition() + " has not fenced its lost entries");
+        }
+        if (request.getTruckIdsCount() == 0
+                && state.copyDependencies().keySet().stream()
+                        .anyMatch(partition -> partition >= request.getPartitionCount())) {
+            return refuseRequest("the cluster has more than " + request.getPartitionCount() + " partitions");
         }
         Claims.Builder claims = Claims.newBuilder()
                 .setRepairing(state.getRestarts().isRepairing())
@@ -37,21 +61,12 @@ public final class ClaimReader {
                         .setEndedFreezeSequence(state.getHandoffs()
                                 .getOutgoing(request.getRepairedPartition())
                                 .getFreezeSequence()));
-        RowTable pointers = state.getPointers();
         if (request.getBucketCount() > 0) {
-            RowView allRows = state.getTrucks().openView();
-            RowView allPointers = pointers.openView();
-            return () -> {
-                try (allRows;
-                        allPointers) {
-                    return claims.addAllRows(
-                                    scanBucket(allRows.getRows(), _ -> request.getPartition(), request, partitionCount))
-                            .addAllPointers(scanBucket(allPointers.getRows(), Rows::getOwner, request, partitionCount))
-                            .build();
-                }
-            };
+            Supplier<Scan> scan = captureScan(state, request, directoryCount);
+            return () -> addScannedIds(claims, scan.get(), request).build();
         }
         claims.addAllRows(state.findOwnedTrucks(request.getTruckIdsList()));
+        RowTable pointers = state.getPointers();
         for (ByteString id : request.getTruckIdsList()) {
             int slot = pointers.findSlot(id);
             if (slot != RowTable.NO_SLOT) {
@@ -64,24 +79,62 @@ public final class ClaimReader {
         return claims::build;
     }
 
-    private static List<Ownership> scanBucket(
-            RowRange rows, ToIntFunction<byte[]> ownerReader, ClaimsRequest request, int partitionCount) {
-        int repaired = request.getRepairedPartition();
-        List<Ownership> claims = new ArrayList<>();
-        for (int index = 0; index < rows.getSlotCount(); index++) {
-            byte[] row = rows.getRow(index);
-            if (row == null) {
-                continue;
-            }
-            ByteString id = Rows.getId(row);
-            int owner = ownerReader.applyAsInt(row);
-            if (Math.floorMod(TruckIds.computeHash(id), request.getBucketCount()) == request.getBucket()
-                    && (request.getPartition() == repaired
-                            || owner == repaired
-                            || TruckIds.findDirectory(id, partitionCount) == repaired)) {
-                claims.add(rows.toOwnership(index).toBuilder().setOwner(owner).build());
+    /** Must be called now and then, because a scan keeps replaced rows in memory. */
+    public void releaseIdleScan() {
+        if (clockMs.getAsLong() - lastScanUseMs > SCAN_RETENTION_MS) {
+            sharedScan = null;
+        }
+    }
+
+    private static Supplier<Claims> refuseRequest(String reason) {
+        return () -> {
+            throw Tasks.createUnavailable(reason);
+        };
+    }
+
+    private Supplier<Scan> captureScan(PartitionState state, ClaimsRequest request, int directoryCount) {
+        lastScanUseMs = clockMs.getAsLong();
+        SharedScan scan = sharedScan;
+        if (scan == null || scan.sequence() < request.getMinScanSequence()) {
+            RowView trucks = state.getTrucks().openView();
+            RowView pointers = state.getPointers().openView();
+            scan = new SharedScan(state.getSequence(), Suppliers.memoize(() -> {
+                try (trucks;
+                        pointers) {
+                    return scanRows(trucks.getRows(), pointers.getRows(), request.getPartition(), directoryCount);
+                }
+            }));
+            sharedScan = scan;
+        }
+        return scan.result();
+    }
+
+    private static Scan scanRows(RowRange trucks, RowRange pointers, int partition, int directoryCount) {
+        ListMultimap<Integer, byte[]> rowsByPartition = ArrayListMultimap.create();
+        LongList hashes = new LongArrayList();
+        for (boolean isPointer : List.of(false, true)) {
+            RowRange rows = isPointer ? pointers : trucks;
+            for (int index = 0; index < rows.getSlotCount(); index++) {
+                byte[] row = rows.getRow(index);
+                if (row != null) {
+                    ByteString id = Rows.getId(row);
+                    hashes.add(TruckIds.computeHash(id));
+                    ImmutableSet.of(
+                                    partition,
+                                    isPointer ? Rows.getOwner(row) : partition,
+                                    TruckIds.findDirectory(id, directoryCount))
+                            .forEach(concerned -> rowsByPartition.put(concerned, row));
+                }
             }
         }
-        return claims;
+        return new Scan(rowsByPartition, IdFilter.create(hashes));
+    }
+
+    private static Claims.Builder addScannedIds(Claims.Builder claims, Scan scan, ClaimsRequest request) {
+        scan.rowsByPartition().get(request.getRepairedPartition()).stream()
+                .map(Rows::getId)
+                .filter(id -> Math.floorMod(TruckIds.computeHash(id), request.getBucketCount()) == request.getBucket())
+                .forEach(claims::addScannedTruckIds);
+        return request.getBucket() == 0 ? claims.setIdFilter(scan.filter().bits()) : claims;
     }
 }

@@ -63,6 +63,8 @@ public final class HandoffPlanner {
     private long scanNumber;
     private int nextSlot;
     private int lastFoundCount;
+    private int truckCount;
+    private long misplacedCount;
 
     public HandoffPlanner(LedPartition source, Duration tombstoneRetention) {
         this.tombstoneRetention = tombstoneRetention;
@@ -74,8 +76,22 @@ public final class HandoffPlanner {
         scanNumber++;
         Scan scan = readScan();
         scanRows(scan, view);
-        int maxBatchSize = Math.clamp(scan.truckCount() / 100, MIN_BATCH_TRUCK_COUNT, MAX_BATCH_TRUCK_COUNT);
-        double dueTruckCount = Math.min(scan.truckCount() * DUE_TRUCK_SHARE, maxBatchSize);
+        truckCount = scan.truckCount();
+        misplacedCount = (long) lastFoundCount
+                * scan.slotCount()
+                / Math.max(MIN_SCAN_SLOT_COUNT, scan.rows().getSlotCount());
+        return takeDueBatch(busyTargets);
+    }
+
+    /** Extrapolates the last scan to the whole partition. */
+    long estimateMisplacedCount() {
+        return misplacedCount;
+    }
+
+    /** Like {@link #planHandoff}, but without a scan. */
+    Optional<Plan> takeDueBatch(Set<Integer> busyTargets) {
+        int maxBatchSize = Math.clamp(truckCount / 100, MIN_BATCH_TRUCK_COUNT, MAX_BATCH_TRUCK_COUNT);
+        double dueTruckCount = Math.min(truckCount * DUE_TRUCK_SHARE, maxBatchSize);
         Optional<Integer> next = waitingTrucks.entrySet().stream()
                 .filter(entry -> entry.getValue().trucks().size() >= dueTruckCount
                         || scanNumber - entry.getValue().firstScanNumber() >= MAX_WAIT_SCAN_COUNT)
@@ -152,7 +168,7 @@ public final class HandoffPlanner {
     private int selectOwner(byte[] row, ClusterView view, TombstoneExpiry expiry) {
         int owner = source.getPartition();
         if (!Rows.isTruck(row)) {
-            return expiry.isDue(row) ? TruckIds.findDirectory(Rows.getId(row), view.getPartitionCount()) : owner;
+            return expiry.isDue(row) ? TruckIds.findDirectory(Rows.getId(row), view.getDirectoryCount()) : owner;
         }
         FacePoint position = FacePoint.fromE7(TruckRecord.getLatE7(row, 0), TruckRecord.getLonE7(row, 0));
         int region = view.findRegion(position);

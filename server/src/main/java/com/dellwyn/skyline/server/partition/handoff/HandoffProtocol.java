@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition.handoff;
 
 import com.dellwyn.skyline.server.proto.partition.Adopt;
 import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.FencePeer;
 import com.dellwyn.skyline.server.proto.partition.Freeze;
 import com.dellwyn.skyline.server.proto.partition.Handoff;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
@@ -46,6 +47,19 @@ public final class HandoffProtocol {
                         .setSettledFreezeSequence(getSettledFreezeSequence(target))
                         .addAllTrucks(trucks)));
         finishHandoff(target);
+    }
+
+    /**
+     * Makes partition 0 depend on this new partition, before any truck moves here. A fence has that effect, and the one at
+     * sequence 1 fences no entry and applies only once.
+     */
+    public void linkPartition() {
+        remotes.commitStep(
+                0,
+                Command.newBuilder()
+                        .setFencePeer(FencePeer.newBuilder()
+                                .setPeer(source.getPartition())
+                                .setRepairSequence(1)));
     }
 
     /** Runs the remaining steps of the latest handoff to {@code target}. */

@@ -10,6 +10,7 @@ import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -32,6 +33,9 @@ public final class LeaderTasks {
 
     /** While a partition takes no updates, as after an import, it works off a backlog of handoffs faster. */
     private static final Duration IDLE_HANDOFF_INTERVAL = Duration.ofMillis(60);
+
+    /** Under load, a partition starts one more handoff a second for each this many misplaced trucks: 5% of them per second. */
+    private static final int MISPLACED_TRUCKS_PER_HANDOFF = 10_000;
 
     private static final long FULL_TARGET_RETRY_DELAY_MS = 5_000;
     private static final Duration PREPARATION_RETRY_DELAY = Duration.ofMillis(100);
@@ -94,17 +98,15 @@ public final class LeaderTasks {
     public void startTasks() {
         executor.execute(() -> {
             runAttempt(this::resumeHandoffs);
-            repeatUntilStopped(
-                    () -> planner.hasBacklog() && isIdle.getAsBoolean() ? IDLE_HANDOFF_INTERVAL : HANDOFF_INTERVAL,
-                    this::startHandoffs);
+            repeatUntilStopped(this::computeHandoffInterval, this::startHandoffs);
         });
-        startScans(COLLECTION_INTERVAL, () -> collector.dropPointers(views.get().getPartitionCount()));
+        startScans(COLLECTION_INTERVAL, () -> collector.dropPointers(views.get().getDirectoryCount()));
         HoldTimer holdTimer = new HoldTimer(local, unrecordedAgeMs);
         executor.execute(() -> repeatUntilStopped(holdTimer::getDelay, holdTimer::expireDueHolds));
         startExpiry(lifetimes.positionTtl(), collector::expirePositions);
         startExpiry(
                 lifetimes.tombstoneRetention(),
-                retention -> collector.expireTombstones(retention, views.get().getPartitionCount()));
+                retention -> collector.expireTombstones(retention, views.get().getDirectoryCount()));
     }
 
     /** Scans for what is older than {@code lifetime}, unless that is zero. */
@@ -163,16 +165,34 @@ public final class LeaderTasks {
         executor.shutdownNow();
     }
 
+    private Duration computeHandoffInterval() {
+        return planner.hasBacklog() && isIdle.getAsBoolean()
+                ? IDLE_HANDOFF_INTERVAL
+                : Comparators.max(IDLE_HANDOFF_INTERVAL, HANDOFF_INTERVAL.dividedBy(countHandoffsPerSecond()));
+    }
+
+    private long countHandoffsPerSecond() {
+        return 1 + planner.estimateMisplacedCount() / MISPLACED_TRUCKS_PER_HANDOFF;
+    }
+
     private void resumeHandoffs() {
         protocol.listUnsettledTargets().forEach(target -> startForTarget(target, () -> protocol.finishHandoff(target)));
     }
 
     private void startHandoffs() {
+        if (views.get().isLinkDue(local.getPartition())) {
+            startForTarget(0, protocol::linkPartition);
+        }
         resumeHandoffs();
         fullTargetDeadlinesMs.values().removeIf(deadlineMs -> deadlineMs <= runtime.getMonotonicMs());
         planner.setFullTargets(Set.copyOf(fullTargetDeadlinesMs.keySet()));
-        planner.planHandoff(views.get(), busyTargets)
-                .ifPresent(plan -> startForTarget(plan.target(), () -> moveRows(plan)));
+        long handoffCount = Math.ceilDiv(countHandoffsPerSecond(), HANDOFF_INTERVAL.dividedBy(IDLE_HANDOFF_INTERVAL));
+        Optional<HandoffPlanner.Plan> plan = planner.planHandoff(views.get(), busyTargets);
+        for (int index = 1; plan.isPresent(); index++) {
+            HandoffPlanner.Plan started = plan.get();
+            startForTarget(started.target(), () -> moveRows(started));
+            plan = index < handoffCount ? planner.takeDueBatch(busyTargets) : Optional.empty();
+        }
     }
 
     /**

@@ -11,9 +11,12 @@ import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.proto.partition.PeerPosition;
 import com.dellwyn.skyline.server.proto.partition.Reassign;
 import com.dellwyn.skyline.server.proto.partition.Relocate;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -25,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -47,8 +51,12 @@ public final class OwnershipRepair {
     private final RemotePartitions remotes;
     private final Function<ClaimsRequest, Claims> claimReader;
     private final int partitionCount;
+    private final int directoryCount;
     private final Semaphore permits;
     private final Map<Integer, PeerPosition> positions = new TreeMap<>();
+
+    /** By partition, the ids that it had a row or a pointer for when it was scanned. */
+    private List<IdFilter> filters = List.of();
 
     /** {@code claimReader} reads any partition linearizably. All repairs of a node share {@code permits}. */
     public OwnershipRepair(
@@ -56,11 +64,13 @@ public final class OwnershipRepair {
             RemotePartitions remotes,
             Function<ClaimsRequest, Claims> claimReader,
             int partitionCount,
+            int directoryCount,
             Semaphore permits) {
         this.local = local;
         this.remotes = remotes;
         this.claimReader = claimReader;
         this.partitionCount = partitionCount;
+        this.directoryCount = directoryCount;
         this.permits = permits;
     }
 
@@ -80,24 +90,18 @@ public final class OwnershipRepair {
         if (repairSequence == 0) {
             return;
         }
-        FencePeer fence = FencePeer.newBuilder()
-                .setPeer(local.getPartition())
-                .setRepairSequence(repairSequence)
-                .build();
-        var _ = remotes.callPartitions(
-                listPartitions()
-                        .filter(partition -> partition != local.getPartition())
-                        .toList(),
-                partition -> remotes.commitStep(partition, Command.newBuilder().setFencePeer(fence)));
-        local.commitCommand(Command.newBuilder().setFencePeer(fence));
+        if (local.readState(state -> state.getRestarts().isFencing(local.getPartition()))) {
+            fenceLostEntries(repairSequence);
+        }
         // A delayed adoption or grant from any lost log can still create a row, until that partition answers this.
-        var _ = readPartitions(ClaimsRequest.newBuilder());
+        var _ = readPartitions(_ -> ClaimsRequest.newBuilder());
+        List<Claims> fencedClaims = readPartitions(_ -> ClaimsRequest.newBuilder());
         // Other repairs wait for the fences, so those must not need a permit.
         Tasks.acquirePermit(permits);
         try {
             int bucketCount = Math.ceilDiv(MIN_SCAN_COUNT, partitionCount);
             for (int bucket = 0; bucket < bucketCount; bucket++) {
-                Iterables.partition(listTruckIds(bucket, bucketCount), MAX_REQUEST_TRUCK_COUNT)
+                Iterables.partition(listTruckIds(bucket, bucketCount, fencedClaims), MAX_REQUEST_TRUCK_COUNT)
                         .forEach(ids -> reassignTrucks(readStableClaims(ids)));
             }
         } finally {
@@ -108,47 +112,88 @@ public final class OwnershipRepair {
                 Command.newBuilder().setFinishRepair(FinishRepair.newBuilder().addAllPeers(positions.values())));
     }
 
-    private Set<ByteString> listTruckIds(int bucket, int bucketCount) {
-        Set<ByteString> ids = new LinkedHashSet<>();
-        for (Claims claims :
-                readPartitions(ClaimsRequest.newBuilder().setBucket(bucket).setBucketCount(bucketCount))) {
-            Iterables.concat(claims.getRowsList(), claims.getPointersList())
-                    .forEach(claim -> ids.add(claim.getTruckId()));
+    private void fenceLostEntries(long repairSequence) {
+        FencePeer fence = FencePeer.newBuilder()
+                .setPeer(local.getPartition())
+                .setRepairSequence(repairSequence)
+                .build();
+        var _ = remotes.callPartitions(
+                listPartitions()
+                        .filter(partition -> partition != local.getPartition())
+                        .toList(),
+                partition -> remotes.commitStep(partition, Command.newBuilder().setFencePeer(fence)));
+        local.commitCommand(Command.newBuilder().setFencePeer(fence));
+    }
+
+    /** {@code fencedClaims} were read after all partitions had fenced their lost entries, and no scan may be older. */
+    private Set<ByteString> listTruckIds(int bucket, int bucketCount, List<Claims> fencedClaims) {
+        List<Claims> scans = readPartitions(partition -> ClaimsRequest.newBuilder()
+                .setBucket(bucket)
+                .setBucketCount(bucketCount)
+                .setMinScanSequence(fencedClaims.get(partition).getPosition().getSequence()));
+        if (bucket == 0) {
+            filters =
+                    scans.stream().map(scan -> new IdFilter(scan.getIdFilter())).toList();
         }
+        Set<ByteString> ids = new LinkedHashSet<>();
+        scans.forEach(scan -> ids.addAll(scan.getScannedTruckIdsList()));
         return ids;
     }
 
     /**
      * Partitions are read at different times, so a read can miss a truck that changes its owner meanwhile. That leaves a new
-     * pointer, so two equal reads without a served row prove that there is none.
+     * pointer, so two equal reads without a served row prove that there is none. A read asks only the partitions that can have
+     * a claim: one that had none at its scan has got the truck by a handoff or a grant, so a pointer leads to it.
      */
     private Collection<TruckClaims> readStableClaims(List<ByteString> ids) {
         Map<ByteString, TruckClaims> claimsById = new LinkedHashMap<>();
-        Set<ByteString> pendingIds = new LinkedHashSet<>(ids);
-        while (!pendingIds.isEmpty()) {
-            readClaims(pendingIds).forEach((id, claims) -> {
-                if (claims.equals(claimsById.put(id, claims))
-                        || claims.findServedRow().isPresent()) {
-                    pendingIds.remove(id);
+        Map<ByteString, BitSet> pendingHolders = new LinkedHashMap<>();
+        ids.forEach(id -> pendingHolders.put(id, findPossibleHolders(id)));
+        while (!pendingHolders.isEmpty()) {
+            readClaims(pendingHolders).forEach((id, claims) -> {
+                BitSet holders = Objects.requireNonNull(pendingHolders.get(id));
+                int askedCount = holders.cardinality();
+                claims.pointers().values().forEach(pointer -> holders.set(pointer.getOwner()));
+                boolean isStable = claims.equals(claimsById.put(id, claims))
+                        || claims.findServedRow().isPresent();
+                if (isStable && holders.cardinality() == askedCount) {
+                    pendingHolders.remove(id);
                 }
             });
         }
         return claimsById.values();
     }
 
-    private Map<ByteString, TruckClaims> readClaims(Set<ByteString> ids) {
+    private BitSet findPossibleHolders(ByteString id) {
+        long hash = TruckIds.computeHash(id);
+        BitSet holders = new BitSet(partitionCount);
+        holders.set(local.getPartition());
+        holders.set(TruckIds.findDirectory(id, directoryCount));
+        for (int partition = 0; partition < partitionCount; partition++) {
+            if (filters.get(partition).mayContain(hash)) {
+                holders.set(partition);
+            }
+        }
+        return holders;
+    }
+
+    private Map<ByteString, TruckClaims> readClaims(Map<ByteString, BitSet> holdersById) {
+        ListMultimap<Integer, ByteString> idsByPartition = ArrayListMultimap.create();
+        holdersById.forEach((id, holders) -> holders.stream().forEach(partition -> idsByPartition.put(partition, id)));
         Map<ByteString, TruckClaims> claimsById = new LinkedHashMap<>();
         Set<Integer> repairingPartitions = new HashSet<>();
-        ids.forEach(id -> claimsById.put(
-                id,
-                new TruckClaims(
-                        TruckIds.findDirectory(id, partitionCount),
-                        repairingPartitions,
-                        new ArrayList<>(),
-                        new TreeMap<>())));
+        holdersById
+                .keySet()
+                .forEach(id -> claimsById.put(
+                        id,
+                        new TruckClaims(
+                                TruckIds.findDirectory(id, directoryCount),
+                                repairingPartitions,
+                                new ArrayList<>(),
+                                new TreeMap<>())));
         Function<Ownership, TruckClaims> finder = claim -> Objects.requireNonNull(claimsById.get(claim.getTruckId()));
         List<Claims> claimsByPartition =
-                readPartitions(ClaimsRequest.newBuilder().addAllTruckIds(ids));
+                readPartitions(partition -> ClaimsRequest.newBuilder().addAllTruckIds(idsByPartition.get(partition)));
         for (int partition = 0; partition < partitionCount; partition++) {
             Claims claims = claimsByPartition.get(partition);
             if (claims.getRepairing()) {
@@ -163,13 +208,15 @@ public final class OwnershipRepair {
     }
 
     /** Returns the claims by partition. */
-    private List<Claims> readPartitions(ClaimsRequest.Builder template) {
-        ClaimsRequest request =
-                template.setRepairedPartition(local.getPartition()).build();
+    private List<Claims> readPartitions(IntFunction<ClaimsRequest.Builder> createRequest) {
         List<Claims> claims = remotes.callPartitions(
                 listPartitions().toList(),
-                partition -> claimReader.apply(
-                        request.toBuilder().setPartition(partition).build()));
+                partition -> claimReader.apply(createRequest
+                        .apply(partition)
+                        .setPartition(partition)
+                        .setRepairedPartition(local.getPartition())
+                        .setPartitionCount(partitionCount)
+                        .build()));
         listPartitions()
                 .forEach(partition ->
                         positions.put(partition, claims.get(partition).getPosition()));

@@ -44,7 +44,7 @@ public final class RowCollector {
     }
 
     /** Advances the directory past each old forwarding pointer, and then drops the pointer. */
-    public void dropPointers(int partitionCount) {
+    public void dropPointers(int directoryCount) {
         long sequence = local.readState(PartitionState::getSequence);
         AgedRows pointers =
                 local.readState(state -> new AgedRows(state.getPointers().openView(), state.getAgeMs()));
@@ -56,7 +56,7 @@ public final class RowCollector {
                 if (row == null || pointers.ageMs() - Rows.getPointerAgeMs(row) < POINTER_RETENTION_MS) {
                     continue;
                 }
-                int directory = TruckIds.findDirectory(Rows.getId(row), partitionCount);
+                int directory = TruckIds.findDirectory(Rows.getId(row), directoryCount);
                 if (directory != local.getPartition()) {
                     trucksByDirectory
                             .computeIfAbsent(directory, _ -> new ArrayList<>())
@@ -78,11 +78,11 @@ public final class RowCollector {
     }
 
     /** Frees the tombstones past {@code retention} whose directory is this partition. Handoff brings the others there. */
-    public void expireTombstones(Duration retention, int partitionCount) {
+    public void expireTombstones(Duration retention, int directoryCount) {
         List<Ownership> dueRows = selectRows(state -> {
             TombstoneExpiry expiry = state.createTombstoneExpiry(retention.toMillis());
             return row -> expiry.isDue(row)
-                    && TruckIds.findDirectory(Rows.getId(row), partitionCount) == local.getPartition();
+                    && TruckIds.findDirectory(Rows.getId(row), directoryCount) == local.getPartition();
         });
         for (List<Ownership> batch : Lists.partition(dueRows, MAX_ROWS_PER_ENTRY)) {
             local.commitCommand(Command.newBuilder()

@@ -80,7 +80,8 @@ public final class FeedReader {
 
     private FeedRequest.Builder createFeedRequest(ChangesRequest request) {
         int partition = request.getPartition();
-        Quantity.requireInRange("partition", partition, 0, views.get().getPartitionCount() - 1);
+        views.get().checkPartitionKnown(partition);
+        Quantity.requireInRange("partition", partition, 0, views.get().getProbedPartitionCount() - 1);
         if (request.getAfter() < 0) {
             throw Statuses.createInvalidArgument("after is " + request.getAfter() + ", but must be at least 0");
         }

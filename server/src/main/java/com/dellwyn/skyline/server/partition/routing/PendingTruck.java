@@ -115,6 +115,6 @@ final class PendingTruck {
                 return view.findRegion(UpdateValidator.getPosition(update));
             }
         }
-        return TruckIds.findDirectory(id, view.getPartitionCount());
+        return TruckIds.findDirectory(id, view.getDirectoryCount());
     }
 }

@@ -82,7 +82,7 @@ public final class SequenceConfirmer {
     }
 
     public Optional<Confirmation> findLatestConfirmation() {
-        return batchConfirmations.findConfirmation(views.get().getPartitionCount());
+        return batchConfirmations.findConfirmation(views.get().getProbedPartitionCount());
     }
 
     /** Returns whether the last round failed because a partition is locked for a restore. */
@@ -97,7 +97,7 @@ public final class SequenceConfirmer {
 
     private long[] runRound() {
         long startNanos = runtime.getMonotonicNs();
-        long[] sequences = new long[views.get().getPartitionCount()];
+        long[] sequences = new long[views.get().getProbedPartitionCount()];
         Arrays.fill(sequences, UNCONFIRMED);
         Map<Integer, Integer> askedNodeIds = new HashMap<>();
         Queue<Reply> replies = new ConcurrentLinkedQueue<>();

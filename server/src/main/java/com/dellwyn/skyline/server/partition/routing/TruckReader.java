@@ -56,7 +56,7 @@ public final class TruckReader {
     private GetTruckResponse followRedirects(ByteString id, int presumedOwner) {
         ReadTruckRequest.Builder atOwner = ReadTruckRequest.newBuilder().setTruckId(id);
         ReadTruckRequest atDirectory = atOwner.clone()
-                .setPartition(TruckIds.findDirectory(id, views.get().getPartitionCount()))
+                .setPartition(TruckIds.findDirectory(id, views.get().getDirectoryCount()))
                 .setDirectory(true)
                 .build();
         ReadTruckRequest next = presumedOwner == OwnerCache.UNKNOWN

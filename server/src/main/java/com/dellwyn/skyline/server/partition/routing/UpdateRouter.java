@@ -271,6 +271,10 @@ public final class UpdateRouter implements AutoCloseable {
     }
 
     private void routeToOwner(PendingTruck truck, int owner, @Nullable Grant grant) {
+        if (owner >= views.get().getProbedPartitionCount()) {
+            truck.failRemaining(Statuses.createUnknownPartition(owner).getStatus());
+            return;
+        }
         truck.isLookup = false;
         truck.grant = grant;
         getOutbox(owner).addTruck(truck);
@@ -278,7 +282,7 @@ public final class UpdateRouter implements AutoCloseable {
 
     private void routeToDirectory(PendingTruck truck) {
         truck.isLookup = true;
-        getOutbox(TruckIds.findDirectory(truck.id, views.get().getPartitionCount()))
+        getOutbox(TruckIds.findDirectory(truck.id, views.get().getDirectoryCount()))
                 .addTruck(truck);
     }
 

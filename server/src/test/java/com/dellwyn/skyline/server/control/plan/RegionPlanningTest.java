@@ -95,6 +95,34 @@ final class RegionPlanningTest {
                 .isBetween(1.0, 0.2 * trucks.sumWeights());
     }
 
+    @ParameterizedTest
+    @CsvSource({"20, 0.5", "32, 0.4"})
+    void addedPartitionsGetTheirShareAndManyTrucksStay(int partitionCount, double minKeptShare) {
+        SimulatedCluster cluster = createCluster(SimulatedCluster::drawUsPosition);
+        cluster.runRound();
+        StateView before = new StateView(cluster.state);
+        Random random = new Random(3);
+        Samples trucks = new Samples(Stream.generate(
+                        () -> new Sample(SimulatedCluster.drawUsPosition(random).project(), 40))
+                .limit(10_000)
+                .toList());
+
+        StateView after = new StateView(RegionPlanner.spreadRegions(
+                PartitionGrowthPlanner.startGrowth(cluster.state, partitionCount).toBuilder()
+                        .clearGrowth()
+                        .build(),
+                trucks,
+                new History()));
+
+        assertThat(Arrays.stream(RegionPlanner.countTrucks(
+                        KdTree.decode(after.getState().getRegionsList()), partitionCount, trucks)))
+                .allSatisfy(count ->
+                        assertThat(count * partitionCount / trucks.sumWeights()).isBetween(0.9, 1.1));
+        assertThat(trucks.filter(point -> before.findRegion(point) == after.findRegion(point))
+                        .sumWeights())
+                .isGreaterThan(minKeptShare * trucks.sumWeights());
+    }
+
     @Test
     void keepsTheMapWhenNoRedrawCanDivideTheTrucks() {
         SimulatedCluster cluster = createCluster(SimulatedCluster::drawUsPosition);

@@ -45,7 +45,7 @@ final class ReplicaPlanningTest {
         List<Member> members = IntStream.range(0, nodeCount)
                 .mapToObj(id -> createMember(id, "machine-" + id, "site-" + id * siteCount / nodeCount))
                 .toList();
-        List<GroupPlacement> groups = InitialPlacement.placePartitions(members, partitionCount);
+        List<GroupPlacement> groups = InitialPlacement.placePartitions(members, List.of(), partitionCount);
 
         double peerCountSum = 0;
         double maxShareSum = 0;

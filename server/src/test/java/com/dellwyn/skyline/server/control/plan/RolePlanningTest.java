@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RolePlanningTest {
@@ -53,6 +54,32 @@ final class RolePlanningTest {
                         .isSubsetOf(listPool(cluster, Roles.COORDINATOR))
                         .extracting(nodeId -> nodeId % 3)
                         .doesNotHaveDuplicates());
+    }
+
+    @Test
+    void busyPoolGetsSparesUntilItsLoadFits() {
+        SimulatedCluster cluster = createLoadedCluster(150);
+        int poolSize = listPool(cluster, Roles.PARTITION).size();
+        int gatewayCount = listPool(cluster, Roles.GATEWAY).size();
+        cluster.reportEditor = report -> {
+            List<Integer> pool = listPool(cluster, Roles.PARTITION);
+            report.setUsedCores(pool.contains(report.getMember().getNodeId()) ? 0.7f * poolSize / pool.size() : 0);
+        };
+        cluster.runSeconds(45);
+
+        assertThat(listPool(cluster, Roles.PARTITION)).hasSize(poolSize * 5 / 4);
+        assertThat(listPool(cluster, Roles.GATEWAY)).hasSize(gatewayCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 10, 40", "1000, 1, 40", "51, 8, 102", "1000, 8, 128"})
+    void defaultPartitionCountFollowsTheCores(int nodeCount, int coreCount, int expectedCount) {
+        List<Member> members = createMembers(nodeCount).stream()
+                .map(member -> member.toBuilder().setCoreCount(coreCount).build())
+                .toList();
+
+        assertThat(new SimulatedCluster(1, members, 0).state.getPartitionsCount())
+                .isEqualTo(expectedCount);
     }
 
     @Test

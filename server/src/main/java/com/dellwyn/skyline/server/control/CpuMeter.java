@@ -1,0 +1,44 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.runtime.CpuTimes;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import java.util.concurrent.TimeUnit;
+
+/** Measures the cores that a node has used in the last seconds, and how many more it could use. Not thread-safe. */
+final class CpuMeter {
+    private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private final NodeRuntime runtime;
+    private CpuTimes startTimes;
+    private long startNs;
+    private NodeReport usage = NodeReport.getDefaultInstance();
+
+    CpuMeter(NodeRuntime runtime) {
+        this.runtime = runtime;
+        startTimes = runtime.readCpuTimes();
+        startNs = runtime.getMonotonicNs();
+    }
+
+    /** Returns a report with only those two fields. */
+    NodeReport measureUsage() {
+        long elapsedNs = runtime.getMonotonicNs() - startNs;
+        if (elapsedNs >= WINDOW_NS) {
+            CpuTimes times = runtime.readCpuTimes();
+            float usedCores = (float) (times.processNs() - startTimes.processNs()) / elapsedNs;
+            NodeReport.Builder next = NodeReport.newBuilder().setUsedCores(usedCores);
+            long totalTicks = times.totalTicks() - startTimes.totalTicks();
+            if (totalTicks > 0) {
+                // Other programs and steal time use up the idle time of the CPUs, and the process itself uses up a
+                // quota.
+                float idleShare = (float) (times.idleTicks() - startTimes.idleTicks()) / totalTicks;
+                next.setIdleCores(
+                        Math.max(0, Math.min(idleShare * runtime.getCoreCount(), runtime.getCoreCount() - usedCores)));
+            }
+            usage = next.build();
+            startTimes = times;
+            startNs += elapsedNs;
+        }
+        return usage;
+    }
+}
