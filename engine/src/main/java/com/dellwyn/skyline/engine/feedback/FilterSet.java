@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
  * of them cover. Immutable, so the partitions of a node share one.
  *
  * <p>Little-endian encoding of a difference: the generation (8 bytes), the base generation (8) or 0 for a whole set, the
- * depth (1), the number of chunks (2), the reference (3 times 8), then each changed cell (2) and its key (8).
+ * depth (1), whether the set is awaited (1), the number of chunks (2), the reference (3 times 8), then each changed cell (2) and its key (8).
  */
 public final class FilterSet {
     public static final int MAX_DEPTH = 4;
 
     /** Generation 0, which hides nothing. */
-    public static final FilterSet EMPTY = new FilterSet(0, 1, new Direction(1, 0, 0), new FilterCells(0));
+    public static final FilterSet EMPTY = new FilterSet(0, 1, false, new Direction(1, 0, 0), new FilterCells(0));
 
-    private static final int HEADER_BYTES = 2 * Long.BYTES + 1 + Character.BYTES + 3 * Double.BYTES;
+    private static final int HEADER_BYTES = 2 * Long.BYTES + 2 + Character.BYTES + 3 * Double.BYTES;
     private static final int CELL_BYTES = Character.BYTES + Long.BYTES;
 
     /** How the cells differ from those of an earlier generation: how many changed, and those that got weaker as a list and as bits. */
@@ -34,13 +34,15 @@ public final class FilterSet {
 
     private final long generation;
     private final int depth;
+    private final boolean isAwaited;
     private final Direction reference;
 
     /** The last result of {@link #compareCells}. Its fields are final, so threads may race on it. */
     private @Nullable Changes lastChanges;
 
     /** {@code cells} must not change afterwards. */
-    FilterSet(long generation, int depth, Direction reference, FilterCells cells) {
+    FilterSet(long generation, int depth, boolean isAwaited, Direction reference, FilterCells cells) {
+        this.isAwaited = isAwaited;
         this.generation = generation;
         this.depth = depth;
         this.reference = reference;
@@ -49,6 +51,11 @@ public final class FilterSet {
 
     public long getGeneration() {
         return generation;
+    }
+
+    /** Returns whether the zone holds its cut until the partitions have applied this generation. */
+    public boolean isAwaited() {
+        return isAwaited;
     }
 
     int getDepth() {
@@ -89,6 +96,7 @@ public final class FilterSet {
                 .putLong(generation)
                 .putLong(isWhole ? 0 : base.generation)
                 .put((byte) depth)
+                .put((byte) (isAwaited ? 1 : 0))
                 .putChar((char) cells.getChunkCount())
                 .putDouble(reference.x())
                 .putDouble(reference.y())
@@ -107,6 +115,7 @@ public final class FilterSet {
         long newGeneration = input.getLong();
         long baseGeneration = input.getLong();
         int newDepth = input.get();
+        boolean isNewAwaited = input.get() != 0;
         int chunkCount = input.getChar();
         Direction newReference = new Direction(input.getDouble(), input.getDouble(), input.getDouble());
         require(newGeneration >= generation, "generation", newGeneration);
@@ -124,7 +133,7 @@ public final class FilterSet {
             require(Keys.isValid(key), "key", key);
             newCells.setKey(cell, key);
         }
-        return new FilterSet(newGeneration, newDepth, newReference, newCells);
+        return new FilterSet(newGeneration, newDepth, isNewAwaited, newReference, newCells);
     }
 
     private void require(boolean isValid, String field, long value) {

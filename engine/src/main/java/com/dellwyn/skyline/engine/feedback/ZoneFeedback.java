@@ -94,7 +94,7 @@ public final class ZoneFeedback {
     /** Brings the filters up to date with the candidates, and publishes them if they changed. */
     public void updateFilters() {
         pool.reviewSlots(depth);
-        publishFilters();
+        publishFilters(false);
     }
 
     /**
@@ -111,7 +111,7 @@ public final class ZoneFeedback {
                 onUnsupported(oldestGeneration);
             }
         }
-        publishFilters();
+        publishFilters(false);
         return !isRefetching();
     }
 
@@ -146,8 +146,8 @@ public final class ZoneFeedback {
                 changeDepth(Math.min(depth + 1, FilterSet.MAX_DEPTH));
             }
         }
-        publishFilters();
         if (!isRefetching() || oldestGeneration >= awaitedGeneration) {
+            publishFilters(true);
             awaitedGeneration = published.getGeneration();
         }
         checkedGeneration = oldestGeneration;
@@ -162,12 +162,12 @@ public final class ZoneFeedback {
         }
     }
 
-    private void publishFilters() {
+    private void publishFilters(boolean isAwaited) {
         boolean hasNewDepth = depth > 0 && depth != published.getDepth() && pool.getFilterCount() > 0;
-        FilterCells cells = pool.publishCells(hasNewDepth);
+        FilterCells cells = pool.publishCells(hasNewDepth || isAwaited);
         if (cells != null) {
             int newDepth = depth > 0 ? depth : FilterSet.MAX_DEPTH;
-            published = new FilterSet(pool.getPublishedGeneration(), newDepth, scale.getReference(), cells);
+            published = new FilterSet(pool.getPublishedGeneration(), newDepth, isAwaited, scale.getReference(), cells);
             if (depthChanges.isEmpty() || depthChanges.getLast().depth() != newDepth) {
                 depthChanges.add(new DepthChange(published.getGeneration(), newDepth));
             }

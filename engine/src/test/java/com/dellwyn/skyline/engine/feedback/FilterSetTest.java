@@ -54,7 +54,7 @@ class FilterSetTest {
     @Test
     void refusesADifferenceForAnotherBase() {
         FilterSet first = drawNextSet(FilterSet.EMPTY);
-        FilterSet second = new FilterSet(2, 2, first.getReference(), new FilterCells(first.cells));
+        FilterSet second = new FilterSet(2, 2, false, first.getReference(), new FilterCells(first.cells));
 
         assertThatThrownBy(() -> FilterSet.EMPTY.applyDifference(second.encodeDifference(first)))
                 .hasMessageContaining("base generation 1");
@@ -87,7 +87,7 @@ class FilterSetTest {
         for (int count = random.nextInt(200); count > 0; count--) {
             cells.setKey(random.nextInt(cells.getCellCount()), random.nextInt(3) == 0 ? Keys.NONE : pack(drawFields()));
         }
-        return new FilterSet(previous.getGeneration() + 1, 2, new Direction(0, 0, 1), cells);
+        return new FilterSet(previous.getGeneration() + 1, 2, false, new Direction(0, 0, 1), cells);
     }
 
     private int[] drawFields() {

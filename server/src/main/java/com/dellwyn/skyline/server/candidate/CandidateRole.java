@@ -298,6 +298,26 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         return subscriptions.get(subscription);
     }
 
+    private void applyFilters(Subscription subscription, byte[] difference) {
+        SubscribedZone zone = findZone(subscription);
+        if (zone != null
+                && zone.filters()
+                        .updateAndGet(set -> set.applyDifference(difference))
+                        .isAwaited()) {
+            requestTicks(subscription);
+        }
+    }
+
+    /** A tick between two epochs seals the last one again, so a refetch takes one round trip and skips no epoch. */
+    private synchronized void requestTicks(Subscription subscription) {
+        replicas.forEach((partition, replica) -> {
+            PartitionStreams engine = replica.engine;
+            if (engine != null && streamsByPartition.containsEntry(partition, subscription)) {
+                engine.requestTick();
+            }
+        });
+    }
+
     private void announceStream(PartitionStreams engine, Subscription subscription) {
         SubscribedZone zone = requireNonNull(subscriptions.get(subscription));
         engine.subscribe(subscription, ++lastId, zone.key(), zone.filters()::get);
@@ -325,12 +345,9 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
                 }
             }
             for (FilterDifference filters : commands.getFiltersList()) {
-                SubscribedZone zone = findZone(new Subscription(sender, filters.getSubscription()));
-                if (zone != null) {
-                    zone.filters()
-                            .updateAndGet(set ->
-                                    set.applyDifference(filters.getDifference().toByteArray()));
-                }
+                applyFilters(
+                        new Subscription(sender, filters.getSubscription()),
+                        filters.getDifference().toByteArray());
             }
             for (StreamInventory inventory : commands.getInventoriesList()) {
                 PartitionStreams engine = findEngine(inventory.getPartition());

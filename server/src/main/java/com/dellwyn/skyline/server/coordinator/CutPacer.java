@@ -34,6 +34,7 @@ final class CutPacer {
     private long lastCutMs;
     private double meanTickNs;
     private int stride = 1;
+    private boolean isRefetching;
 
     CutPacer(int partitionCount, NodeRuntime runtime) {
         this.runtime = runtime;
@@ -56,17 +57,17 @@ final class CutPacer {
         ZoneLogEntry entry = assembler.assembleCut();
         synchronized (this) {
             frontier.raiseEpoch(assembler.getEpoch());
+            isRefetching = assembler.isRefetching();
         }
         return entry;
     }
 
-    /** Returns whether {@code batch} completes the input of a cut. */
+    /** Returns whether {@code batch} completes the input of a cut, or may end a refetch. */
     synchronized boolean recordBatch(CandidateBatch batch) {
-        if (!batch.closesEpoch()) {
-            return false;
+        if (batch.closesEpoch()) {
+            frontier.closeEpoch(batch.stream().partition(), batch.epoch());
         }
-        frontier.closeEpoch(batch.stream().partition(), batch.epoch());
-        return frontier.advanceEpoch(stride);
+        return (batch.closesEpoch() && frontier.advanceEpoch(stride)) || (isRefetching && batch.generation() > 0);
     }
 
     /** {@code durationNs} is from the request of a tick until its end, so it also grows when the node lacks CPU time. */

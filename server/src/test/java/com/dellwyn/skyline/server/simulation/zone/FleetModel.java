@@ -153,6 +153,13 @@ final class FleetModel {
         isIdle = newIsIdle;
     }
 
+    /** Commits {@code count} updates in each partition within the current epoch. */
+    void commitUpdates(int count) {
+        for (Partition partition : partitions) {
+            IntStream.range(0, count).forEach(_ -> commitUpdate(partition, Objects.requireNonNull(partition.leader)));
+        }
+    }
+
     /** The leader of {@code partitionId} steps down, and no other is elected. */
     void loseMajority(int partitionId) {
         Partition partition = partitions.get(partitionId);

@@ -30,6 +30,9 @@ final class ZoneNode {
     /** Is added once to {@link #cutDuration}. */
     Duration nextCutDelay = Duration.ZERO;
 
+    /** The cuts that all zones of this node have evaluated. */
+    int cutCount;
+
     boolean hasUnreachablePeer;
 
     /** The heap usage that the node reports beside its zones. */
@@ -74,6 +77,7 @@ final class ZoneNode {
                 @Override
                 public void increment(double amount) {
                     super.increment(amount);
+                    cutCount++;
                     Duration duration = cutDuration.plus(nextCutDelay);
                     nextCutDelay = Duration.ZERO;
                     if (duration.isPositive()) {
