@@ -3,7 +3,6 @@ package com.dellwyn.skyline.engine.certificate;
 import static com.dellwyn.skyline.engine.geometry.Species.FLOATS;
 import static com.dellwyn.skyline.engine.geometry.Species.maskLanes;
 
-import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Box;
 import com.dellwyn.skyline.engine.geometry.Direction;
@@ -66,8 +65,6 @@ public final class Certificate {
     private static final float[] NO_DATA = {};
 
     final Frame frame = new Frame();
-    private final float[] exits = new float[Sectors.BOUNDS_SIZE];
-    private final float[] negatedEntries = new float[Sectors.BOUNDS_SIZE];
     private float[] data = new float[HEADER_SIZE + TRAILER_SIZE];
 
     /** The offset of the block in data, which is 0 in a copy. */
@@ -162,25 +159,6 @@ public final class Certificate {
     /** Returns whether the list alone gives the probability of a whole truck. */
     public boolean isSufficient() {
         return data[trailer + FLAGS] == 0;
-    }
-
-    /** Returns a ball that contains the truck's cloud and every pickup within its reach. */
-    public Ball encloseReach() {
-        return new Ball(frame.centreX, frame.centreY, frame.centreZ, getReach() + data[start + RADIUS]);
-    }
-
-    /** Returns whether {@code area} may have a pickup within the bounds. */
-    public boolean mayReach(Area area) {
-        if (!area.mayLieWithin(getReach(), frame.centreX, frame.centreY, frame.centreZ)) {
-            return false;
-        }
-        if (area.measureDepth(frame.centreX, frame.centreY, frame.centreZ) >= 0) {
-            return true;
-        }
-        Sectors.unpackBounds(data, trailer, exits);
-        Arrays.fill(negatedEntries, -Float.MAX_VALUE);
-        frame.clipTo(area, exits, negatedEntries);
-        return Sectors.matchNegativeSum(exits, negatedEntries) != 0;
     }
 
     /** Unless the truck is pruned for {@code pickup}, adds to {@code undecidedSlots} the rivals that may dominate a fix. */

@@ -54,8 +54,8 @@ final class FoundRivals {
         overlapCount = 0;
     }
 
-    /** Appends {@code newSlots[0, newCount)} except {@code ownSlot}, without their curves. */
-    void addRivals(TruckTable trucks, int[] newSlots, int newCount, int ownSlot) {
+    /** Appends {@code newSlots[0, newCount)} except {@code ownSlot} and those outside {@code discs}, without their curves. */
+    void addRivals(TruckTable trucks, int[] newSlots, int newCount, int ownSlot, CornerDiscs discs) {
         reserve(count + newCount + Species.MAX_FLOAT_COUNT);
         int end = count;
         for (int position = 0; position < newCount; position++) {
@@ -66,7 +66,8 @@ final class FoundRivals {
                 xs[end] = ball.x();
                 ys[end] = ball.y();
                 zs[end] = ball.z();
-                radii[end++] = ball.radius();
+                radii[end] = ball.radius();
+                end += discs.mayMeet(ball) ? 1 : 0;
             }
         }
         count = end;

@@ -25,9 +25,6 @@ final class Recertifier {
     private static final int RETAINED_ELEMENT_COUNT = 1 << 13;
     private static final int TRUCKS_PER_RETAINED_ELEMENT = 4;
 
-    /** The prefetcher, the builder and the other buffers of a fixed size. */
-    private static final int FIXED_BYTES = 24 << 10;
-
     /** One changed certificate in this many is tested for a list that no pickup needs, as after a build without queries. */
     private static final int REVIEW_INTERVAL = 2;
 
@@ -51,7 +48,7 @@ final class Recertifier {
     private final TruckIndex index;
     private final TruckTable trucks;
     private final CertificateStore certificates;
-    private final boolean listsAllRivals;
+    private final CornerDiscs cornerDiscs;
     private final CertificateBuilder builder;
 
     /** A view of the store, so it is invalid once its truck's new certificate is stored. */
@@ -94,7 +91,7 @@ final class Recertifier {
         this.index = index;
         this.certificates = certificates;
         trucks = index.getTrucks();
-        listsAllRivals = scope instanceof Scope.Inside;
+        cornerDiscs = new CornerDiscs(scope.area());
         builder = new CertificateBuilder(scope, index);
     }
 
@@ -142,18 +139,8 @@ final class Recertifier {
         resizedData.trim(retainedCount);
     }
 
-    long countBytes() {
-        return FIXED_BYTES
-                + (long) Long.BYTES * influences.elements().length
-                + (long) Integer.BYTES
-                        * (resizedSlots.elements().length
-                                + listedSlots.elements().length
-                                + reversePairs.elements().length)
-                + (long) Float.BYTES * resizedData.elements().length;
-    }
-
     /** Builds the certificate of a truck, or drops that of an absent one. */
-    void replaceCertificate(int slot, boolean mayKeepWitnesses, Listener listener) {
+    void replaceCertificate(int slot, Listener listener) {
         Certificate previous = certificates.contains(slot) ? before : null;
         if (previous != null) {
             certificates.view(slot, previous);
@@ -162,7 +149,7 @@ final class Recertifier {
             if (fleet.isDelegated.get(slot)) {
                 builder.buildEmpty(slot, after);
             } else {
-                builder.build(slot, previous, mayKeepWitnesses, listener, after);
+                builder.build(slot, previous, listener, after);
             }
             listener.onReplaced(slot, previous, after);
             rivalSlots.clear();
@@ -184,9 +171,6 @@ final class Recertifier {
     void fireEvents(int rivalSlot, CertifiedFleet.@Nullable Previous previous, Listener listener) {
         if (previous != null && !fleet.reverseLists.isEmpty(rivalSlot)) {
             fireAtReverseList(rivalSlot, previous);
-        }
-        if (!listsAllRivals) {
-            return;
         }
         boolean mayLeave = previous != null && previous.isListed();
         boolean mayEnter = trucks.contains(rivalSlot) && !fleet.isClosed.get(rivalSlot);
@@ -223,7 +207,7 @@ final class Recertifier {
         long newCriteria = trucks.getCriteria(rivalSlot);
         for (int position = 0; position < hits.size(); position++) {
             int slot = hits.getInt(position);
-            if (!trucks.contains(slot) || (listsAllRivals && fleet.isComplete(slot))) {
+            if (!trucks.contains(slot) || fleet.isComplete(slot)) {
                 continue;
             }
             if (fleet.isChanged.get(slot)) {
@@ -247,6 +231,9 @@ final class Recertifier {
         boolean mayLeave = previous != null && previous.isListed();
         Ball ball = trucks.getBall(rivalSlot);
         for (int position = 0; position < hits.size(); position++) {
+            if (position % Prefetcher.GROUP_SIZE == 0) {
+                trucks.prefetchRows(prefetcher, hits, position);
+            }
             int slot = hits.getInt(position);
             if (fleet.isChanged.get(slot)) {
                 continue;
@@ -258,11 +245,23 @@ final class Recertifier {
                     listener.onWatchedRivalChanged(slot, rivalSlot);
                 }
             } else if ((mayLeave || mayEnter) && fleet.isComplete(slot)) {
-                firedCount++;
-                openEvents.addEvent(slot, rivalSlot, mayLeave, mayEnter);
+                cornerDiscs.centreOn(trucks.getBall(slot));
+                long criteria = trucks.getCriteria(slot);
+                boolean leaves =
+                        previous != null && mayLeave && mayMatter(previous.criteria(), previous.ball(), criteria);
+                boolean enters = mayEnter && mayMatter(trucks.getCriteria(rivalSlot), ball, criteria);
+                if (leaves || enters) {
+                    firedCount++;
+                    openEvents.addEvent(slot, rivalSlot, leaves, enters);
+                }
             }
         }
         hits.clear();
+    }
+
+    /** Returns whether a certificate may list a rival. The corner discs must be those of its truck, which has {@code criteria}. */
+    private boolean mayMatter(long rivalCriteria, Ball rival, long criteria) {
+        return Criteria.isNoWorse(rivalCriteria, criteria) && cornerDiscs.mayMeet(rival);
     }
 
     /** Returns whether a rival with either of two criteria dominates the same fixes of a truck with {@code criteria}. */
@@ -302,6 +301,7 @@ final class Recertifier {
             return false;
         }
         certificates.load(slot, after);
+        cornerDiscs.centreOn(trucks.getBall(slot));
         eventCount += rivalSlots.size();
         events.reset(rivalSlots.size(), before.isPartial());
         int lostSectors = 0;
@@ -317,18 +317,18 @@ final class Recertifier {
                 || after.isOvergrown()
                 || (isReviewed && builder.shouldBePartial(after, listener))) {
             events.commonRivalCount = -1;
-            builder.build(slot, before, true, listener, after);
+            builder.build(slot, before, listener, after);
         }
         assert after.hasAllWitnesses() : "an event left a sector of slot " + slot + " unguarded";
         listener.onRivalsChanged(slot, before, after, events);
-        boolean hasOpened = listsAllRivals && before.isClosed() && !after.isClosed();
+        boolean hasOpened = before.isClosed() && !after.isClosed();
         if (events.isRebuilt()) {
             storeNewCertificate(slot, before);
         } else {
             for (int listIndex = events.commonRivalCount; listIndex < after.getRivalCount(); listIndex++) {
                 recordListing(slot, after.getRivalSlot(listIndex));
             }
-            if (isIndexed(after) && !after.hasSameInfluence(before)) {
+            if (after.isComplete() && !after.hasSameInfluence(before)) {
                 setInfluence(slot, index.encodeInfluence(slot, after.getInfluence()));
             }
             storeCertificate(slot);
@@ -366,10 +366,11 @@ final class Recertifier {
     /** Records the second side of an event, and returns the sectors that the rival guards now. */
     private int addRival(int event) {
         int rivalSlot = rivalSlots.getInt(event);
-        if (trucks.contains(rivalSlot) && Criteria.isNoWorse(trucks.getCriteria(rivalSlot), after.getCriteria())) {
+        if (trucks.contains(rivalSlot)
+                && mayMatter(trucks.getCriteria(rivalSlot), trucks.getBall(rivalSlot), after.getCriteria())) {
             after.fitCurve(curve, trucks, rivalSlot);
             int guarded = after.matchGuarded(curve);
-            if (guarded != 0 || (listsAllRivals && after.needsRival(curve))) {
+            if (guarded != 0 || after.needsRival(curve)) {
                 after.addRival(rivalSlot, curve.a, curve.b, curve.margin, index.getPlane(), trucks.getBall(rivalSlot));
                 events.setSide(event, true, curve);
                 return guarded;
@@ -379,27 +380,22 @@ final class Recertifier {
         return 0;
     }
 
-    /** Returns whether the index finds {@code certificate} for a changed rival. Otherwise the reverse lists do. */
-    private boolean isIndexed(Certificate certificate) {
-        return listsAllRivals && certificate.isComplete();
-    }
-
     /** {@code rivalSlots} are the rivals whose events have removed {@code slot} from their reverse lists. */
     private void storeNewCertificate(int slot, @Nullable Certificate previous) {
         assert after.hasAllWitnesses() : "a new certificate of slot " + slot + " has an unguarded sector";
         for (int listIndex = 0; listIndex < after.getRivalCount(); listIndex++) {
             int rivalSlot = after.getRivalSlot(listIndex);
             if (previous == null
-                    || isIndexed(previous)
-                    || isIndexed(after)
+                    || previous.isComplete()
+                    || after.isComplete()
                     || !previous.listsRival(rivalSlot)
                     || Arrays.binarySearch(rivalSlots.elements(), 0, rivalSlots.size(), rivalSlot) >= 0) {
                 recordListing(slot, rivalSlot);
             }
         }
-        if (isIndexed(after)) {
+        if (after.isComplete()) {
             setInfluence(slot, index.encodeInfluence(slot, after.getInfluence()));
-        } else if (previous != null && isIndexed(previous)) {
+        } else if (previous != null && previous.isComplete()) {
             setInfluence(slot, TruckIndex.EMPTY_INFLUENCE);
         }
         if (fleet.isClosed.get(slot) != (after.isClosed() && !fleet.isDelegated.get(slot))) {
@@ -413,7 +409,7 @@ final class Recertifier {
 
     /** Makes sure that the next change of {@code rivalSlot} reaches the new certificate of {@code slot}. */
     private void recordListing(int slot, int rivalSlot) {
-        if (!isIndexed(after)) {
+        if (!after.isComplete()) {
             addReversePair(rivalSlot, slot);
         } else if (!fleet.isListed.get(rivalSlot)) {
             listedSlots.add(rivalSlot);

@@ -151,17 +151,6 @@ final class Sectors {
         }
     }
 
-    static void unpackBounds(float[] source, int offset, float[] bounds) {
-        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
-            IntVector packed =
-                    FloatVector.fromArray(FLOATS, source, offset + sector).reinterpretAsInts();
-            packed.and(HIGH_HALF).reinterpretAsFloats().intoArray(bounds, sector);
-            packed.lanewise(VectorOperators.LSHL, HALF_BITS)
-                    .reinterpretAsFloats()
-                    .intoArray(bounds, COUNT + sector);
-        }
-    }
-
     /** Returns the bits of the floor of a packed bound, or a negative number if the floor is negative. */
     static int unpackFloorBits(float packed) {
         int bits = Float.floatToRawIntBits(packed);
