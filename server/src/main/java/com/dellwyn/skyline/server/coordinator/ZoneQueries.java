@@ -175,6 +175,7 @@ final class ZoneQueries {
         finishEncoding();
         history.addCut(cut);
         header = header.toBuilder()
+                .setEpoch(zone.getAssembler().getEpoch())
                 .clearCut()
                 .addAllCut(Arrays.stream(cut).boxed().toList())
                 .build();

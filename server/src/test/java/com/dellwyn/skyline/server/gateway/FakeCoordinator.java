@@ -187,6 +187,7 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
                 ZoneFrame.Builder frame = frames.computeIfAbsent(
                         open.getZone(),
                         zone -> ZoneFrame.newBuilder()
+                                .setEpoch(System.currentTimeMillis() / 50)
                                 .setZoneInstance(zoneInstances.computeIfAbsent(zone, _ -> zoneInstances.size()))
                                 .addAllCut(List.of(sequence, FakeFleet.IDLE_SEQUENCE)));
                 if (query.isDropped) {

@@ -68,11 +68,15 @@ import org.HdrHistogram.Recorder;
 final class FanOutBenchmark extends CoordinatorGrpc.CoordinatorImplBase {
     private static final int CONNECTION_COUNT = 2_000;
     private static final int QUERIES_PER_CONNECTION = 5;
-    private static final int ZONE_COUNT = 32;
+    private static final int ZONE_COUNT = 16;
     private static final int PARTITION_COUNT = 40;
     private static final long MOVES_PER_SECOND = Long.getLong("movesPerSecond", 330);
     private static final boolean HAS_DELTAS = !Boolean.getBoolean("noDeltas");
     private static final long PUBLISH_INTERVAL_MICROS = Long.getLong("publishIntervalMs", 50) * 1_000;
+
+    /** The ticks of all zones start together, and end within this time. */
+    private static final long TICK_SPREAD_MICROS = 30_000;
+
     private static final int UPDATES_PER_CALL = 300;
     private static final int UPDATE_INTERVAL_MS = 15;
     private static final int ROUND_SECONDS = 5;
@@ -170,7 +174,9 @@ final class FanOutBenchmark extends CoordinatorGrpc.CoordinatorImplBase {
                         }
                         frames.onNext(ZoneFrames.newBuilder().addFrames(frame).build());
                     },
-                    zone * PUBLISH_INTERVAL_MICROS / ZONE_COUNT,
+                    PUBLISH_INTERVAL_MICROS
+                            - countMicros() % PUBLISH_INTERVAL_MICROS
+                            + zone * TICK_SPREAD_MICROS / ZONE_COUNT,
                     PUBLISH_INTERVAL_MICROS,
                     TimeUnit.MICROSECONDS);
         }
@@ -209,12 +215,17 @@ final class FanOutBenchmark extends CoordinatorGrpc.CoordinatorImplBase {
     }
 
     private ZoneFrame.Builder createFrame(int zone) {
-        ZoneFrame.Builder frame = ZoneFrame.newBuilder().setZoneInstance(zone);
-        long sequence = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) / 10;
+        long epoch = countMicros() / PUBLISH_INTERVAL_MICROS;
+        ZoneFrame.Builder frame =
+                ZoneFrame.newBuilder().setZoneInstance(zone).setEpoch(epoch * PUBLISH_INTERVAL_MICROS / 50_000);
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-            frame.addCut(100_000 + sequence);
+            frame.addCut(100_000 + 2 * epoch);
         }
         return frame;
+    }
+
+    private long countMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos);
     }
 
     private static QueryDelta.Builder createDelta(long key, int revision, ByteString changes) {

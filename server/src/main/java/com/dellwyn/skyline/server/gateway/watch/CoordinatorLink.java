@@ -265,13 +265,17 @@ final class CoordinatorLink {
         if (progress == null) {
             progress = new ZoneProgress(frame.getZoneInstance(), nowNs);
         }
-        progress.addFrame(frame, Cut.create(frame.getCutCount(), frame::getCut), nowNs);
+        Cut cut = router.recentCuts.internCut(Cut.create(frame.getCutCount(), frame::getCut));
+        boolean isNewCut = progress.addFrame(frame, cut, nowNs);
         for (int index = 0; index < frame.getDeltasCount(); index++) {
             QueryDelta delta = frame.getDeltas(index);
             Opening opening = openings.get(delta.getQueryKey());
             if (opening != null) {
                 onDelta(opening, delta, frame, progress);
             }
+        }
+        if (isNewCut) {
+            List.copyOf(progress.cutListeners).forEach(Runnable::run);
         }
     }
 

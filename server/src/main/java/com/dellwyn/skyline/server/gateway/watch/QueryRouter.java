@@ -34,6 +34,8 @@ final class QueryRouter {
     /** Each query swaps its openings at a random time within this, so that a failure finds that code compiled. */
     private static final long MAX_SWAP_INTERVAL_NS = TimeUnit.MINUTES.toNanos(20);
 
+    final RecentCuts recentCuts = new RecentCuts();
+
     private final WatchServices services;
     private final Executor eventLoop;
     private final Map<Integer, CoordinatorLink> links = new HashMap<>();

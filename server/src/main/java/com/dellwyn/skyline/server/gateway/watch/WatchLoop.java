@@ -3,7 +3,6 @@ package com.dellwyn.skyline.server.gateway.watch;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.Status;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,16 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The watch sessions and coordinator streams of one event loop. That thread reads the deltas, owns the queries and
- * writes to the sockets, so the data path has no locks. Sessions are spread over the ticks of the flush interval.
+ * writes to the sockets, so the data path has no locks.
  */
 final class WatchLoop {
     static final Status SHUTDOWN_STATUS = Status.UNAVAILABLE.withDescription("the gateway is shutting down");
     private static final long TICK_MS = 10;
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(TICK_MS);
 
-    /** Trades freshness for CPU time: see journal/tick-lengths.md. */
-    private static final long FLUSH_INTERVAL_MS =
-            Math.clamp(Long.getLong("skyline.flushIntervalMs", 110), TICK_MS, 900);
+    /** Exceeds the interval of the {@link FlushSchedule} by the usual variation of a zone's ticks. */
+    private static final long MAX_FLUSH_INTERVAL_MS = 140;
 
     private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -41,7 +39,7 @@ final class WatchLoop {
     private final WatchServices services;
     private final QueryRouter router;
     private final DeliveryMeter deliveries;
-    private final List<Set<WatchSession>> slots = new ArrayList<>();
+    private final FlushSchedule flushes;
     private final Set<WatchSession> retriedSessions = new LinkedHashSet<>();
 
     /** Null while the loop is idle. It then has no links either. */
@@ -53,8 +51,7 @@ final class WatchLoop {
     private boolean isMaintenanceScheduled;
     private boolean isClosed;
     private int flushFactor = 1;
-    private int flushSlotIndex;
-    private int assignedSlotIndex;
+
     private long lastTickNanos;
     private long lagEndNanos;
     private long lastMaintenanceNanos;
@@ -69,9 +66,7 @@ final class WatchLoop {
         lastTickNanos = services.getMonotonicNs();
         lastMaintenanceNanos = lastTickNanos;
         lagEndNanos = lastTickNanos;
-        for (long slot = 0; slot < FLUSH_INTERVAL_MS / TICK_MS; slot++) {
-            slots.add(new LinkedHashSet<>());
-        }
+        flushes = new FlushSchedule(this::startFlush, services::getMonotonicNs);
     }
 
     WatchSession openSession(FrameSink sink) {
@@ -80,8 +75,7 @@ final class WatchLoop {
             startTicker();
         }
         WatchSession session = new WatchSession(this, services, router, sink);
-        assignedSlotIndex = (assignedSlotIndex + 1) % slots.size();
-        slots.get(assignedSlotIndex).add(session);
+        flushes.addSession(session);
         hasSessions = true;
         if (isDraining) {
             eventLoop.execute(() -> session.abort(SHUTDOWN_STATUS));
@@ -99,7 +93,7 @@ final class WatchLoop {
      * so it lists queries in its keepalives, which adds no write.
      */
     long getHeartbeatNanos() {
-        long heartbeatNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, 900 - 2 * FLUSH_INTERVAL_MS * flushFactor));
+        long heartbeatNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, 900 - 2 * MAX_FLUSH_INTERVAL_MS * flushFactor));
         return isLagging() ? Math.min(heartbeatNanos, WatchSession.KEEPALIVE_NANOS) : heartbeatNanos;
     }
 
@@ -110,21 +104,17 @@ final class WatchLoop {
 
     /** Times the delivery of {@code update} to a random session. */
     void trackDelivery(SampledUpdate update) {
-        int sessionCount = slots.stream().mapToInt(Set::size).sum();
-        int index = services.runtime().getRandom().nextInt(Math.max(1, sessionCount));
-        for (Set<WatchSession> slot : slots) {
-            if (index < slot.size()) {
-                deliveries.addPair(
-                        update, slot.stream().skip(index).findFirst().orElseThrow(), services.getMonotonicNs());
-                return;
-            }
-            index -= slot.size();
+        Set<WatchSession> sessions = flushes.getSessions();
+        if (!sessions.isEmpty()) {
+            int index = services.runtime().getRandom().nextInt(sessions.size());
+            WatchSession session = sessions.stream().skip(index).findFirst().orElseThrow();
+            deliveries.addPair(update, session, services.getMonotonicNs());
         }
     }
 
     void removeSession(WatchSession session) {
-        slots.forEach(slot -> slot.remove(session));
-        hasSessions = slots.stream().anyMatch(slot -> !slot.isEmpty());
+        flushes.removeSession(session);
+        hasSessions = !flushes.getSessions().isEmpty();
     }
 
     /** Lets {@code session} write after the current task, which may still be applying a zone's frame. */
@@ -153,7 +143,7 @@ final class WatchLoop {
     /** Refuses new sessions, and ends the others at even intervals over {@code durationNanos}. */
     void drainSessions(long durationNanos) {
         isDraining = true;
-        List<WatchSession> sessions = slots.stream().flatMap(Set::stream).toList();
+        List<WatchSession> sessions = List.copyOf(flushes.getSessions());
         for (int index = 0; index < sessions.size(); index++) {
             WatchSession session = sessions.get(index);
             scheduleTask(() -> session.abort(SHUTDOWN_STATUS), durationNanos * index / sessions.size());
@@ -162,7 +152,7 @@ final class WatchLoop {
 
     void close() {
         isClosed = true;
-        slots.forEach(slot -> List.copyOf(slot).forEach(session -> session.abort(SHUTDOWN_STATUS)));
+        List.copyOf(flushes.getSessions()).forEach(session -> session.abort(SHUTDOWN_STATUS));
         stopTickerAndLinks();
     }
 
@@ -194,15 +184,9 @@ final class WatchLoop {
         if (nowNanos - lastTickNanos >= TICK_NANOS * flushFactor + LATE_TICK_NANOS) {
             lagEndNanos = nowNanos + LAG_DURATION_NANOS;
         }
-        // A starved loop flushes at half the rate at worst, so that queries are still listed once a second.
-        int slotCount =
-                Math.clamp(Math.ceilDiv(nowNanos - lastTickNanos, 2 * TICK_NANOS * flushFactor), 1, slots.size());
         lastTickNanos = nowNanos;
         deliveries.onTick(nowNanos);
-        for (int count = 0; count < slotCount; count++) {
-            flushSlotIndex = (flushSlotIndex + 1) % slots.size();
-            slots.get(flushSlotIndex).forEach(session -> startFlush(session, nowNanos));
-        }
+        flushes.flushOverdueSessions(TimeUnit.MILLISECONDS.toNanos(MAX_FLUSH_INTERVAL_MS) * flushFactor);
         retriedSessions.forEach(this::scheduleWrite);
         retriedSessions.clear();
         if (!isMaintenanceScheduled && nowNanos - lastMaintenanceNanos >= MAINTENANCE_INTERVAL_NANOS) {
@@ -211,9 +195,9 @@ final class WatchLoop {
         }
     }
 
-    /** A write can close the session and so modify its slot. Overdue listings therefore run in a task of their own. */
-    private void startFlush(WatchSession session, long nowNanos) {
-        if (session.isListingOverdue(nowNanos)) {
+    /** A write can close the session and so modify the schedule. Overdue listings therefore run in a task of their own. */
+    private void startFlush(WatchSession session) {
+        if (session.isListingOverdue(services.getMonotonicNs())) {
             eventLoop.execute(() -> runWrite(session, session::writeListings));
         }
         session.startFlush();
@@ -224,7 +208,7 @@ final class WatchLoop {
         isMaintenanceScheduled = false;
         long elapsedNanos = services.getMonotonicNs() - lastMaintenanceNanos;
         lastMaintenanceNanos += elapsedNanos;
-        if (!slots.stream().allMatch(Set::isEmpty)) {
+        if (hasSessions) {
             lastSessionNanos = lastMaintenanceNanos;
         }
         if (lastMaintenanceNanos - lastSessionNanos >= IDLE_DELAY_NANOS) {

@@ -6,8 +6,10 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +73,14 @@ final class ZoneProgress {
 
     final long zoneInstance;
     Cut cut = Cut.EMPTY;
+
+    /** The epoch of {@link #cut}. */
+    long epoch;
+
     int openingCount;
+
+    /** They run once the deltas of a new cut have been applied. */
+    final Set<Runnable> cutListeners = new LinkedHashSet<>();
 
     /** Oldest first. */
     private final List<ReceivedCut> cuts = new ArrayList<>();
@@ -84,12 +93,13 @@ final class ZoneProgress {
         probationEndNs = nowNs + PROBATION_NS;
     }
 
-    /** Advances to {@code frameCut}, unless that is the latest cut. */
-    void addFrame(ZoneFrame frame, Cut frameCut, long nowNs) {
+    /** Advances to {@code frameCut} and returns true, unless that is the latest cut. */
+    boolean addFrame(ZoneFrame frame, Cut frameCut, long nowNs) {
         if (!cuts.isEmpty() && frameCut.hasSameSequences(cut)) {
-            return;
+            return false;
         }
         cut = frameCut;
+        epoch = frame.getEpoch();
         cuts.add(new ReceivedCut(cuts.isEmpty() ? 0 : getCutNumber() + 1, frameCut, nowNs, frame));
         if (cuts.size() > MAX_FRAME_COUNT) {
             cuts.get(cuts.size() - 1 - MAX_FRAME_COUNT).discardFrame();
@@ -97,6 +107,7 @@ final class ZoneProgress {
         if (cuts.size() > MAX_CUT_COUNT) {
             cuts.removeFirst();
         }
+        return true;
     }
 
     /** Returns the number of the latest cut. */
