@@ -37,6 +37,15 @@ public record IntVector(int lane) implements Vector<Integer> {
         return new IntVector(array[offset]);
     }
 
+    public static IntVector fromArray(
+            VectorSpecies<Integer> species, int[] array, int offset, int[] indexMap, int mapOffset) {
+        return new IntVector(array[offset + indexMap[mapOffset]]);
+    }
+
+    public IntVector lanewise(VectorOperators.Binary operator, Vector<Integer> other) {
+        return lanewise(operator, ((IntVector) other).lane);
+    }
+
     public void intoArray(int[] array, int offset) {
         array[offset] = lane;
     }

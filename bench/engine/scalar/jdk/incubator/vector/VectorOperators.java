@@ -16,6 +16,7 @@ public final class VectorOperators {
     public static final Binary ASHR = (left, right) -> left >> right;
     public static final Binary LSHL = (left, right) -> left << right;
     public static final Binary LSHR = (left, right) -> left >>> right;
+    public static final Binary XOR = (left, right) -> left ^ right;
 
     public record Associative() {}
 
