@@ -42,11 +42,27 @@ class WindowRefillTest {
         assertThat(query.getProbabilities()).containsOnlyKeys("T0", "T19");
     }
 
+    @Test
+    void windowWhoseFirstTrucksKeepLeavingIsRefilledLessAndLessOften() {
+        IntStream.range(0, 160).forEach(this::putTruck);
+        evaluator.updateAnswers();
+        SimulatedQuery query = new SimulatedQuery(
+                WINDOW, opened -> evaluator.openQueries(List.of(opened)), evaluator::moveQuery, evaluator::closeQuery);
+
+        for (int slot = 0; slot < 100; slot++) {
+            evaluator.putTruck(slot, null);
+            evaluator.updateAnswers();
+        }
+
+        assertThat(query.getProbabilities()).containsOnlyKeys("T100", "T101", "T102");
+        assertThat(evaluator.countWindowRefills()).isBetween(1L, 20L);
+    }
+
     private void putTruck(int slot) {
         Truck truck = Truck.newBuilder()
                 .setTruckId("T" + slot)
                 .setPricePerMile(slot)
-                .setHoursLeft(slot)
+                .setHoursLeft(slot / 2.0)
                 .addFixes(Fix.newBuilder().setLat(40).setLon(-96).setWeight(1))
                 .build();
         evaluator.putTruck(slot, Candidate.fromRecord(Messages.toRecord(truck)));

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AnswerPrefix {
     private static final int FIXED_BYTES = 160;
+    private static final int MAX_SLACK_FACTOR = 8;
 
     // The columns of a row.
     private static final int KEY = 0;
@@ -41,6 +42,7 @@ final class AnswerPrefix {
     private float pickupZ;
     private double[] rows = DoubleArrays.EMPTY_ARRAY;
     private int size;
+    private int slack;
     private double boundKey;
     private double boundMiles;
 
@@ -54,16 +56,20 @@ final class AnswerPrefix {
     /** Makes this the prefix of an empty answer. */
     void reset(QueryParameters parameters) {
         window = Objects.requireNonNull(parameters.window());
+        slack = window.slack();
         pickup = parameters.pickup();
         Direction direction = pickup.toDirection();
         pickupX = (float) direction.x();
         pickupY = (float) direction.y();
         pickupZ = (float) direction.z();
         rows = rows.length > getMaxSize() * ROW_SIZE ? DoubleArrays.EMPTY_ARRAY : rows;
-        size = 0;
-        totalCount = 0;
-        boundKey = Double.POSITIVE_INFINITY;
-        boundId = null;
+        removeAll();
+    }
+
+    /** The same for a prefix that has used up its slack, as when its first trucks are booked in turn. The next slack is larger. */
+    void resetWithMoreSlack() {
+        slack = Math.min(2 * slack, MAX_SLACK_FACTOR * window.slack());
+        removeAll();
     }
 
     long countBytes() {
@@ -118,7 +124,7 @@ final class AnswerPrefix {
         rows[offset + SLOT] = slot;
         if (size == getMaxSize()) {
             sortMembers(trucks);
-            size -= window.slack();
+            size -= slack;
             boundKey = rows[(size - 1) * ROW_SIZE + KEY];
             boundMiles = rows[(size - 1) * ROW_SIZE + MILES];
             boundId = trucks.copyId(getSlot(size - 1));
@@ -141,8 +147,15 @@ final class AnswerPrefix {
                 0, size, (left, right) -> compareRows(left, right, trucks), this::swapRows);
     }
 
+    private void removeAll() {
+        size = 0;
+        totalCount = 0;
+        boundKey = Double.POSITIVE_INFINITY;
+        boundId = null;
+    }
+
     private int getMaxSize() {
-        return window.getEnd() + 2 * window.slack();
+        return window.getEnd() + 2 * slack;
     }
 
     private int compareRows(int left, int right, ZoneTrucks trucks) {

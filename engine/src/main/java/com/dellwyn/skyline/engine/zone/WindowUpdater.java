@@ -49,6 +49,7 @@ final class WindowUpdater {
         AnswerPrefix prefix = query.getPrefix();
         markWindow(prefix, HELD | OUTDATED);
         scanner.updateStoredMembers(query);
+        prefix.reset(query.parameters);
         fillPrefix(query, prefix);
         sendChanges(query, prefix, true);
     }
@@ -58,6 +59,7 @@ final class WindowUpdater {
         AnswerPrefix prefix = query.getPrefix();
         if (isNew) {
             scanner.updateStoredMembers(query);
+            prefix.reset(query.parameters);
             fillPrefix(query, prefix);
         }
         prefix.digest = 0;
@@ -103,6 +105,7 @@ final class WindowUpdater {
         if (prefix.isTooShort()) {
             int countedSize = prefix.totalCount;
             refillCount++;
+            prefix.resetWithMoreSlack();
             fillPrefix(query, prefix);
             assert prefix.totalCount == countedSize : "counted " + countedSize + " members, found " + prefix.totalCount;
         }
@@ -138,7 +141,6 @@ final class WindowUpdater {
     }
 
     private void fillPrefix(Query query, AnswerPrefix prefix) {
-        prefix.reset(query.parameters);
         scanner.visitCertifiedMembers(
                 query, (owner, criteria, ball, value) -> offerOwner(query, prefix, owner, criteria, ball, value));
         scanner.visitStoredMembers(query, (owner, value) -> {
