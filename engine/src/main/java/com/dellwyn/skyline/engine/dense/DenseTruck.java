@@ -84,14 +84,15 @@ final class DenseTruck {
                 pairs.removePair(row);
             }
         }
+        pairs.trimArrays(fixCount);
     }
 
+    /** Returns the heap usage without the pairs. */
     long countBytes() {
         // Its terms are half as large as its sums.
         return FIXED_BYTE_COUNT
                 + (long) BYTES_PER_FIX * fixCount
                 + (long) Integer.BYTES * rivals.slots.length
-                + pairs.countBytes()
                 + sums.countBytes() * 3 / 2;
     }
 }

@@ -25,6 +25,7 @@ final class PairTable {
     private double[] survivals = {};
 
     private int[] rows = {};
+    private int storedCount;
     private int survivalEnd;
     private int freeOffset = NOT_STORED;
 
@@ -75,6 +76,7 @@ final class PairTable {
     void storeProduct(int row, ExactProduct product, int fixCount, int searchedFixes) {
         if (!isStored(row)) {
             rows[row * ROW_SIZE + OFFSET] = allocateProduct(1 + fixCount);
+            storedCount++;
         }
         survivals[getOffset(row)] = searchedFixes;
         product.storeSurvivals(survivals, getOffset(row) + 1);
@@ -91,6 +93,7 @@ final class PairTable {
         if (offset != NOT_STORED) {
             survivals[offset] = freeOffset;
             freeOffset = offset;
+            storedCount--;
             rows[row * ROW_SIZE + OFFSET] = NOT_STORED;
         }
     }
@@ -102,17 +105,30 @@ final class PairTable {
     /** Keeps the arrays. */
     void clear() {
         size = 0;
+        storedCount = 0;
         survivalEnd = 0;
         freeOffset = NOT_STORED;
     }
 
     /** Shrinks the arrays if much of them is unused. */
-    void trimArrays() {
+    void trimArrays(int fixCount) {
         if (rows.length > (size + size / 3 + 16) * ROW_SIZE) {
             rows = Arrays.copyOf(rows, (size + size / 8) * ROW_SIZE);
         }
-        if (survivals.length > survivalEnd + survivalEnd / 3 + 128) {
-            survivals = Arrays.copyOf(survivals, survivalEnd + survivalEnd / 8);
+        int usedLength = storedCount * (1 + fixCount);
+        if (survivals.length <= usedLength + usedLength / 2 + 128) {
+            return;
+        }
+        double[] oldSurvivals = survivals;
+        survivals = new double[usedLength + usedLength / 8];
+        survivalEnd = 0;
+        freeOffset = NOT_STORED;
+        for (int row = 0; row < size; row++) {
+            if (isStored(row)) {
+                System.arraycopy(oldSurvivals, getOffset(row), survivals, survivalEnd, 1 + fixCount);
+                rows[row * ROW_SIZE + OFFSET] = survivalEnd;
+                survivalEnd += 1 + fixCount;
+            }
         }
     }
 

@@ -60,9 +60,14 @@ final class Site {
         this.origin = origin;
     }
 
+    /** {@link #assignQueries} must follow before the pickups are read. */
+    void dropRetiredHandles(QueryTable queries) {
+        pickupsByTile.replaceAll(pickups -> pickups.dropRetiredHandles(queries));
+    }
+
     /** Drops the retired handles and adds {@code newHandles}. {@code sampler} is called if the tiles must be replaced. */
     void assignQueries(QueryTable queries, IntList newHandles, Supplier<FixSample> sampler) {
-        pickupsByTile.replaceAll(pickups -> pickups.dropRetiredHandles(queries));
+        dropRetiredHandles(queries);
         IntList unassigned = newHandles;
         if (sample == null
                 || 4 * addedTruckCount > 3 * truckCount

@@ -50,6 +50,11 @@ final class SiteSet {
         }
     }
 
+    /** Must precede the reuse of a handle. */
+    void dropRetiredHandles(QueryTable queries) {
+        sites.forEach(site -> site.dropRetiredHandles(queries));
+    }
+
     void clear() {
         sites.clear();
     }

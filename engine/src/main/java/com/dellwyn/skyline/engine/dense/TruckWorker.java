@@ -99,7 +99,7 @@ final class TruckWorker {
                 results.addResult(formerMemberships.getInt(index), truck.slot, 0);
             }
         }
-        truck.pairs.trimArrays();
+        truck.pairs.trimArrays(truck.fixCount);
     }
 
     private void screenQueries(DenseTruck truck, List<TilePickups> pickups) {

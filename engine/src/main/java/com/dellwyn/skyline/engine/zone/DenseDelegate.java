@@ -122,8 +122,12 @@ final class DenseDelegate {
         }
     }
 
-    long getByteCount() {
-        return evaluator.getByteCount();
+    long getTruckBytes() {
+        return evaluator.getTruckBytes();
+    }
+
+    long getPairBytes() {
+        return evaluator.getPairBytes();
     }
 
     DenseWork getWork() {
