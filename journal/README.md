@@ -28,11 +28,13 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Certificates for any fleet](partial-certificates.md)
 - [The engine's index and memory layout](engine-memory-layout.md)
 - [Trucks whose clouds overlap](dense-overlap.md)
+- [Short proofs for dense trucks](dense-proofs.md)
 - [Padded balls in partitions](partition-anchors.md)
 - [Feedback filters](feedback.md)
 - [Shared feedback](shared-feedback.md)
 - [Cuts, streams and deltas](cuts-and-deltas.md)
 - [A zone that needs more than one core](hot-zones.md)
+- [Ticks on all free cores](parallel-ticks.md)
 - [Tick lengths, and other costs of the steady load](tick-lengths.md)
 - [Ticks and placement on one-core machines](tick-schedule.md)
 - [Windows at the zone](windows.md)
