@@ -42,6 +42,8 @@ final class ZoneLifecycle {
     /** The longest time after a tick in which further groups of moves and openings may start. */
     private static final long MAX_COMMAND_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final int MIN_DENSE_TRUCK_COUNT = 4_000;
+
     /** A zone whose tick takes less has no backlog left from its start. */
     private static final long CAUGHT_UP_TICK_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -145,11 +147,16 @@ final class ZoneLifecycle {
             case LOADING, LIVE -> hasNewCut = advanceCut();
             case STOPPED -> {}
         }
+        queries.setDense(isDense());
         queries.finishTick();
         if (state != ZoneState.LIVE || !hasCaughtUp) {
             hasCaughtUp = wasServing && services.runtime().getMonotonicNs() - startNs < CAUGHT_UP_TICK_NS;
         }
         return hasNewCut;
+    }
+
+    boolean isDense() {
+        return zone.getDenseTruckCount() >= MIN_DENSE_TRUCK_COUNT;
     }
 
     void stop() {

@@ -55,6 +55,11 @@ final class ZoneQueries {
     /** When a client first had to wait for memory. */
     private OptionalLong shortageStartNs = OptionalLong.empty();
 
+    private boolean isDense;
+
+    /** The ticks that have ended since the last command. */
+    private long idleTickCount = Integer.MAX_VALUE;
+
     private boolean isGroupQueued;
     private boolean areExplanationsQueued;
 
@@ -101,7 +106,15 @@ final class ZoneQueries {
     void addCommand(BoundedSender<ZoneFrames> sender, OpenQuery command) {
         GatewayQueries queries = gateways.computeIfAbsent(sender, _ -> new GatewayQueries(history, budget, sender));
         queries.addCommand(command);
-        queueGroupIfWaiting(queries);
+        if (!isDense || idleTickCount > 1) {
+            queueGroupIfWaiting(queries);
+        }
+        idleTickCount = 0;
+    }
+
+    /** Each group of commands reads all dense trucks, so in such a zone frequent commands wait for the next tick. */
+    void setDense(boolean isNowDense) {
+        isDense = isNowDense;
     }
 
     void closeQuery(BoundedSender<ZoneFrames> sender, long queryKey, boolean isResumable) {
@@ -200,6 +213,9 @@ final class ZoneQueries {
     void finishTick() {
         history.discardExpired();
         memory.finishTick();
+        if (idleTickCount++ == 0) {
+            gateways.values().forEach(this::queueGroupIfWaiting);
+        }
         runExplanations();
     }
 

@@ -100,10 +100,35 @@ class ZoneQueriesTest {
         queries.runCommands(0);
         assertThat(zone.getQueryCount()).isBetween(1, QUERY_COUNT / 2);
 
+        runTasks();
+        assertThat(zone.getQueryCount()).isEqualTo(QUERY_COUNT);
+    }
+
+    @Test
+    void denseZoneRunsALoneCommandAtOnceAndFrequentOnesWithTheNextTick() {
+        queries.publishCut(zone.advanceCut().cut());
+        queries.runCommands(Long.MAX_VALUE);
+        queries.setDense(true);
+        queries.finishTick();
+        queries.finishTick();
+
+        for (int key = QUERY_COUNT; key < QUERY_COUNT + 3; key++) {
+            queries.addCommand(
+                    sender,
+                    OpenQuery.newBuilder().setQueryKey(key).setSpec(spec).build());
+            runTasks();
+        }
+        assertThat(zone.getQueryCount()).isEqualTo(QUERY_COUNT + 1);
+
+        queries.finishTick();
+        runTasks();
+        assertThat(zone.getQueryCount()).isEqualTo(QUERY_COUNT + 3);
+    }
+
+    private void runTasks() {
         while (!tasks.isEmpty()) {
             tasks.remove().run();
         }
-        assertThat(zone.getQueryCount()).isEqualTo(QUERY_COUNT);
     }
 
     @Test
@@ -126,9 +151,7 @@ class ZoneQueriesTest {
         queries.finishTick();
         assertThat(results).filteredOn(CompletableFuture::isDone).hasSizeBetween(1, 16);
 
-        while (!tasks.isEmpty()) {
-            tasks.remove().run();
-        }
+        runTasks();
         assertThat(results).allMatch(CompletableFuture::isDone);
     }
 
@@ -230,9 +253,7 @@ class ZoneQueriesTest {
 
         assertThat(call.messages.getFirst().getFrames(0).getDeltasCount()).isLessThanOrEqualTo(QUERY_COUNT / 2);
 
-        while (!tasks.isEmpty()) {
-            tasks.remove().run();
-        }
+        runTasks();
         assertThat(call.messages.stream().flatMap(message -> message.getFrames(0).getDeltasList().stream()))
                 .hasSize(QUERY_COUNT);
     }
