@@ -133,10 +133,10 @@ function defineTests(browserName) {
 
   test("shows the answer's values, with ids as text", async () => {
     assert.deepEqual(await readRows(page), [
-      ["near", "2.000", "4.00", "8.00", "6.9", "1.000", "2 h", "dry_van"],
-      ["split", "2.500", "4.00", "8.00", "17.6", "0.500", "2 h", "dry_van"],
-      [MARKUP_ID, "4.000", "5.00", "11.00", "55.3", "1.000", "2 h", "flatbed"],
-      ["cheap", "1.000", "2.00", "2.00", "138.2", "1.000", "2 h", "dry_van"],
+      ["near", "2.000", "4.00", "8.00", "6.9", "1.000", "2 h", "dry_van", "", ""],
+      ["split", "2.500", "4.00", "8.00", "17.6", "0.500", "2 h", "dry_van", "", ""],
+      [MARKUP_ID, "4.000", "5.00", "11.00", "55.3", "1.000", "2 h", "flatbed", "", ""],
+      ["cheap", "1.000", "2.00", "2.00", "138.2", "1.000", "2 h", "dry_van", "", ""],
     ]);
     await waitForText(page, "#connection", /^Live$/);
     assert.equal(await page.locator("main img").count(), 0);

@@ -6,9 +6,10 @@ import { VIEWPORT, launchBrowser, waitForText } from "../support/browser.js";
 const [url, lat, lon] = process.argv.slice(2);
 const PARAMETERS_BY_LOAD = {
   "Steel coils": "order_by=price_per_mile&max_distance_miles=150",
-  Produce: "order_by=rating",
+  Produce: "order_by=rating&equipment=reefer",
   "Paper rolls": "min_hours_left=8",
-  "Auto parts": "order_by=score&weight_price=1&weight_distance=0.01&weight_rating=0.2&max_distance_miles=400",
+  "Auto parts":
+    "order_by=score&weight_price=1&weight_distance=0.01&weight_rating=0.2&max_distance_miles=400&exclude_carriers=acme",
 };
 
 const browser = await launchBrowser();

@@ -127,6 +127,8 @@ export const TABLE_COLUMNS = [
   ...PLOT_COLUMNS,
   FIX_AGE,
   createTextColumn("equipment", "Equipment", (row) => row.equipment),
+  createTextColumn("carrier_id", "Carrier", (row) => row.carrierId),
+  createTextColumn("tags", "Tags", (row) => row.tags),
 ];
 
 /** @param {Row} row */

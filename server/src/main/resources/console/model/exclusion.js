@@ -1,8 +1,9 @@
 /** @import {ExplainResponse, Query} from "../skyline-client/index.js" */
 import { formatInteger, formatProbability } from "./columns.js";
+import { FILTER_NAMES, LIST_NAMES } from "./query.js";
 
 /** With one of these the gateway reports a probability of 0, so the threshold is not a cause. */
-const INELIGIBLE_EXCLUSIONS = ["equipment", "unavailable", "expired", "held"];
+const INELIGIBLE_EXCLUSIONS = [...FILTER_NAMES, "unavailable", "expired", "held"];
 const MAX_DIGIT_COUNT = 17;
 
 /**
@@ -24,6 +25,11 @@ export function describeVerdict({ truck, probability, in_answer, exclusions }, q
     min_rating: `its rating ${truck.rating} is below ${query.min_rating}`,
     min_hours_left: `its ${truck.hours_left} hours are below ${query.min_hours_left}`,
     equipment: `its equipment is ${truck.equipment ?? "not set"}, but the query asks for ${query.equipment}`,
+    require_tags: `it has ${truck.tags ? `the tags ${truck.tags.join(", ")}` : "no tags"}, but the query requires ${query.require_tags?.join(", ")}`,
+    only_carriers: truck.carrier_id
+      ? `its carrier ${truck.carrier_id} is not among the query's only carriers`
+      : "it has no carrier, but the query has a list of only carriers",
+    exclude_carriers: `its carrier ${truck.carrier_id} is excluded`,
     unavailable: "it is not available",
     expired: "its position has expired",
     held: "it is held for a load",
@@ -41,12 +47,23 @@ export function describeRivals({ rivals, rival_count, exclusions }, query) {
   if (exclusions.includes("equipment")) {
     return "It is not compared with the trucks of this query, because it has other equipment.";
   }
+  if (isExcludedByFilter(exclusions)) {
+    return "It is not compared with the trucks of this query, because a filter excludes it.";
+  }
+  if (rivals.length === 0 && LIST_NAMES.some((name) => name in query)) {
+    return "No truck that matches the filters beats it.";
+  }
   if (rivals.length === 0) {
     return query.equipment ? "No truck with this equipment beats it." : "No truck beats it.";
   }
   const cap =
     rival_count > rivals.length ? `These are the ${rivals.length} most likely of ${formatInteger(rival_count)}. ` : "";
   return `${cap}A truck that another rival beats with certainty changes nothing, and may be left out.`;
+}
+
+/** @param {string[]} exclusions */
+export function isExcludedByFilter(exclusions) {
+  return exclusions.some((exclusion) => FILTER_NAMES.includes(exclusion));
 }
 
 /**

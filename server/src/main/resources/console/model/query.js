@@ -45,7 +45,7 @@ export const WEIGHT_FIELDS = {
 };
 
 export const ORDER_NAMES = ["distance", "price_per_mile", "rating", "hours_left", "probability", "score"];
-const SORT_KEYS = [...ORDER_NAMES, "truck_id", "fix_age", "equipment"];
+const SORT_KEYS = [...ORDER_NAMES, "truck_id", "fix_age", "equipment", "carrier_id", "tags"];
 
 /** @type {Record<string, string[]>} */
 const CHOICES_BY_NAME = { order_by: ORDER_NAMES, sort: SORT_KEYS.flatMap((key) => [key, `-${key}`]) };
@@ -56,12 +56,18 @@ const COMMA_ADVICE = "Write no comma: 1000 is one thousand, and 2.5 is two and a
 const DECIMAL_PATTERN = /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;
 const COORDINATES_PATTERN = /^\(?\s*([+-]?[\d.]+)(\s*,\s*|\s+)([+-]?[\d.]+)\s*\)?$/;
 
+/** The parameters whose text is a list of names. */
+export const LIST_NAMES = ["require_tags", "only_carriers", "exclude_carriers"];
+
+/** The parameters that select the trucks which a query compares. The gateway validates them. */
+export const FILTER_NAMES = ["equipment", ...LIST_NAMES];
+
 /** The names of the parameters, both in the URL fragment and as the ids of the form's inputs. */
-export const PARAMETER_NAMES = [...Object.keys(NUMERIC_PARAMETERS), "equipment", ...Object.keys(CHOICES_BY_NAME)];
+export const PARAMETER_NAMES = [...Object.keys(NUMERIC_PARAMETERS), ...FILTER_NAMES, ...Object.keys(CHOICES_BY_NAME)];
 
-const LIMIT_NAMES = ["max_distance_miles", "max_price_per_mile", "min_rating", "min_hours_left", "equipment"];
+const LIMIT_NAMES = ["max_distance_miles", "max_price_per_mile", "min_rating", "min_hours_left", ...FILTER_NAMES];
 
-/** As part of a move, it removes every limit, the equipment and the window. */
+/** As part of a move, it removes every limit, the filters and the window. */
 export const NO_OPTIONS = Object.fromEntries([...LIMIT_NAMES, "limit"].map((name) => [name, undefined]));
 
 /** As the replacer of JSON.stringify, it puts the fields of equal queries in one order. */
@@ -125,7 +131,7 @@ export function selectWindow(query, { order_by, score_weights }, limit) {
 export function parseQuery(parameters) {
   /** @type {Map<string, string>} */
   const errorsByName = new Map();
-  /** @type {Record<string, number | string>} */
+  /** @type {Record<string, number | string | string[]>} */
   const values = {};
   /** @type {Record<string, number>} */
   const weights = {};
@@ -139,6 +145,8 @@ export function parseQuery(parameters) {
       errorsByName.set(name, error);
     } else if (text && name in WEIGHT_FIELDS) {
       weights[WEIGHT_FIELDS[/** @type {keyof typeof WEIGHT_FIELDS} */ (name)]] = Number(text);
+    } else if (text && LIST_NAMES.includes(name)) {
+      values[name] = splitNames(text);
     } else if (text) {
       values[name] = name in NUMERIC_PARAMETERS ? Number(text) : text;
     }
@@ -161,6 +169,17 @@ export function parseQuery(parameters) {
 }
 
 /**
+ * Returns the names between the commas, semicolons, tabs and line breaks of `text`.
+ * @param {string} text
+ */
+export function splitNames(text) {
+  return text
+    .split(/[,;\t\r\n]/)
+    .map((name) => name.trim())
+    .filter((name) => name !== "");
+}
+
+/**
  * Returns an error message, or the empty string. Nothing is guessed: "2,50" could be 2.5 or 250.
  * @param {string} name
  * @param {string} text
@@ -172,7 +191,10 @@ function validateParameter(name, text) {
   if (text === MISSING_VALUE) {
     return `The link has "${name}" without a value, so it may be truncated.`;
   }
-  if (name === "equipment" || (text === "" && !(name in DEFAULT_VALUES))) {
+  if (text !== "" && LIST_NAMES.includes(name) && splitNames(text).length === 0) {
+    return `The list ${name} is "${text}", but must have a name or be empty.`;
+  }
+  if (FILTER_NAMES.includes(name) || (text === "" && !(name in DEFAULT_VALUES))) {
     return "";
   }
   if (name in CHOICES_BY_NAME) {

@@ -23,6 +23,8 @@ export function createRow({ truck, probability, expected_distance_miles, fixes_o
   return {
     id: truck.truck_id,
     equipment: truck.equipment ?? "",
+    carrierId: truck.carrier_id ?? "",
+    tags: truck.tags?.join(", ") ?? "",
     price: truck.price_per_mile,
     rating: truck.rating,
     hours: truck.hours_left,

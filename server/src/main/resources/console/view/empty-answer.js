@@ -56,6 +56,6 @@ function describeCause({ answeredQuery, formError }, status) {
     return "The cluster has no trucks. Load some with “skyline import”, or send them to /v1/updates.";
   }
   return hasLimits(answeredQuery)
-    ? "No available truck meets this query. Loosen the limits, change the equipment, or lower the threshold."
+    ? "No available truck meets this query. Loosen the limits, change the filters, or lower the threshold."
     : "No available truck reaches this threshold.";
 }

@@ -4,7 +4,7 @@
 /** @import {Store} from "../model/store.js" */
 import { Poller } from "../api/poller.js";
 import { DISTANCE, HOURS, PRICE, RATING, formatAge, formatCriteria, formatProbability } from "../model/columns.js";
-import { describeRivals, describeVerdict } from "../model/exclusion.js";
+import { describeRivals, describeVerdict, isExcludedByFilter } from "../model/exclusion.js";
 import { isSameQuery } from "../model/query.js";
 import { createRow } from "../model/rows.js";
 import { createElement, getElement, setText } from "./dom.js";
@@ -137,11 +137,13 @@ export class ExplainPanel {
     }
     const truck = createRow(response);
     // A rival's own probability is unknown. NaN keeps its marker off a probability axis.
-    const rivals = (response.exclusions.includes("equipment") ? [] : response.rivals).map((rival) =>
+    const rivals = (isExcludedByFilter(response.exclusions) ? [] : response.rivals).map((rival) =>
       createRow({ ...rival, probability: NaN }),
     );
     this.#store.updateState({ explained: { truck, rivals } });
     setText(getElement("explained-criteria", HTMLElement), formatCriteria(truck));
+    const labels = [truck.carrierId && `carrier ${truck.carrierId}`, truck.tags].filter((label) => label !== "");
+    setText(getElement("explained-labels", HTMLElement), labels.map((label) => ` · ${label}`).join(""));
     this.#showRivals(
       rivals,
       response.rivals.map((rival) => rival.dominance_probability),

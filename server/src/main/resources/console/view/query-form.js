@@ -2,12 +2,14 @@
 import {
   DEFAULT_RANKING,
   DEFAULT_VALUES,
+  LIST_NAMES,
   PARAMETER_NAMES,
   WEIGHT_FIELDS,
   isSameQuery,
   parseLink,
   parseQuery,
   splitCoordinates,
+  splitNames,
 } from "../model/query.js";
 import { getElement } from "./dom.js";
 import { Navigation } from "./navigation.js";
@@ -38,10 +40,11 @@ export class QueryForm {
     });
     const form = getElement("query-form", HTMLFormElement);
     form.addEventListener("change", ({ target }) => this.#onChange(target));
-    // Each keystroke is not applied, because each new equipment name makes the cluster build an index.
+    // Each keystroke is not applied, because each new filter may make the cluster build an index.
     form.addEventListener("input", () =>
       store.updateState({ isEditing: String(this.#readInputs()) !== this.#appliedText }),
     );
+    LIST_NAMES.forEach((name) => getElement(name, HTMLInputElement).addEventListener("paste", pasteNames));
     this.#slider.addEventListener("input", () => this.setValues({ threshold: this.#slider.value }, true));
   }
 
@@ -121,6 +124,19 @@ export class QueryForm {
       formError: [...errorsByName.values()].join(" "),
       isEditing: false,
     });
+  }
+}
+
+/**
+ * An input would join the lines of a column from a spreadsheet into one name.
+ * @param {ClipboardEvent} event
+ */
+function pasteNames(event) {
+  const text = event.clipboardData?.getData("text/plain") ?? "";
+  if (/[\r\n]/.test(text)) {
+    event.preventDefault();
+    // Unlike setRangeText, this counts as an edit, so that the input fires "change" and can undo it.
+    document.execCommand("insertText", false, splitNames(text).join(", "));
   }
 }
 
