@@ -2,6 +2,7 @@ package com.dellwyn.skyline.bench.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.NameList;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.Truck;
@@ -9,6 +10,7 @@ import com.dellwyn.skyline.bench.oracle.Oracle;
 import com.dellwyn.skyline.bench.workload.RandomWindows;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.NearbyTrucks;
+import com.dellwyn.skyline.engine.model.TruckSelector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,6 +34,24 @@ class SelectorSimulationTest {
     @Test
     void privateSelectorsGiveTheSkylinesOfTheirMatchingTrucks() {
         assertThat(runSeeds(true)).as("verified members").isGreaterThan(20 * SEED_COUNT);
+    }
+
+    /** Each step moves the median of the trucks, at which a zone with feedback would wait for a retraction of its filters. */
+    @Test
+    void unprunedZoneKeepsPublishingWhileItsFleetGrowsElsewhere() {
+        LinkedZone linked = new LinkedZone(new Tile(0, -0.3, 0.3, -0.2, 0.2), NearbyTrucks.SELECTOR, 1);
+        int truckCount = 0;
+        for (double lon : new double[] {-110, -84, -110, -84}) {
+            for (int endCount = 4 * truckCount + 4; truckCount < endCount; truckCount++) {
+                Truck truck = Truck.newBuilder()
+                        .setTruckId("T" + truckCount)
+                        .addFixes(Fix.newBuilder().setLat(38).setLon(lon))
+                        .build();
+                linked.commitCopy(0, new SimulatedLogs.Copy(truck.getTruckId(), truck));
+            }
+
+            assertThat(linked.advanceCut()).containsExactly(truckCount);
+        }
     }
 
     private static int runSeeds(boolean isPrivate) {
@@ -69,7 +89,8 @@ class SelectorSimulationTest {
             sharedFilter = drawFilter();
             String selector = isPrivate
                     ? NearbyTrucks.SELECTOR
-                    : SimulatedQuery.toSelector(sharedFilter).getText();
+                    : (random.nextBoolean() ? TruckSelector.WHOLE_FACE_PREFIX : "")
+                            + SimulatedQuery.toSelector(sharedFilter).getText();
             linked = new LinkedZone(tile, selector, PARTITION_COUNT);
         }
 

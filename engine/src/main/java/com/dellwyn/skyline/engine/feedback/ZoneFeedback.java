@@ -82,13 +82,18 @@ public final class ZoneFeedback {
 
     /** Sets the candidate in {@code slot}, or removes it if {@code truck} is null. */
     public void putTruck(int slot, byte @Nullable [] truck) {
-        pool.setSupportKey(slot, truck == null ? Keys.NONE : scale.computeSupportKey(truck));
+        if (baseDepth > 0) {
+            pool.setSupportKey(slot, truck == null ? Keys.NONE : scale.computeSupportKey(truck));
+        }
     }
 
     /** Retracts all filters and changes the scale. The caller must then put every candidate again. */
     public void replaceReference(Direction reference) {
         scale = new DistanceScale(area, reference);
-        pool.clearFilters();
+        // Without feedback, no partition would confirm a retraction.
+        if (baseDepth > 0) {
+            pool.clearFilters();
+        }
     }
 
     /** Brings the filters up to date with the candidates, and publishes them if they changed. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class TruckSelector {
     public static final TruckSelector ALL = new TruckSelector("", List.of(), null, List.of());
 
-    /** In the key of a zone, this may precede the text. It changes only how the zone is placed. */
+    /** In the key of a zone, this may precede the text. The zone then covers a cube face, and gets the trucks unpruned. */
     public static final String WHOLE_FACE_PREFIX = " *";
 
     private static final int FIXED_BYTES = 400;
@@ -87,6 +87,11 @@ public final class TruckSelector {
                 lists.getOrDefault('+', List.of()),
                 only.isEmpty() ? null : only.subList(1, only.size()),
                 lists.getOrDefault('-', List.of()));
+    }
+
+    /** Returns whether a zone with {@code text} in its key gets its trucks without pruning or feedback. */
+    public static boolean isUnpruned(String text) {
+        return text.equals(NearbyTrucks.SELECTOR) || text.startsWith(WHOLE_FACE_PREFIX);
     }
 
     /** Returns whether {@code text} names at most an equipment. */

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.NearbyTrucks;
+import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.engine.storage.BlockStore;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import java.util.List;
@@ -88,7 +89,7 @@ public final class Zone {
         assembler = new ZoneAssembler(
                 new Area(tile),
                 partitionCount,
-                isNearby ? settings.withFilterDepth(0) : settings,
+                TruckSelector.isUnpruned(selector) ? settings.withFilterDepth(0) : settings,
                 trucks.current,
                 upstream);
         trucks.current.setAllocationListener(this::reserveStoreArray);

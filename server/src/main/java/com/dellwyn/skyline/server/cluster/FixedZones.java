@@ -31,7 +31,7 @@ public final class FixedZones {
 
     /** {@code selector} is from a zone's key, and may be abbreviated. */
     public static boolean isFixed(String selector) {
-        return selector.equals(NearbyTrucks.SELECTOR) || selector.startsWith(TruckSelector.WHOLE_FACE_PREFIX);
+        return TruckSelector.isUnpruned(selector);
     }
 
     static ZoneKey createKey(FacePoint pickup, String selector) {
