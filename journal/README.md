@@ -38,6 +38,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Tick lengths, and other costs of the steady load](tick-lengths.md)
 - [Ticks and placement on one-core machines](tick-schedule.md)
 - [Windows at the zone](windows.md)
+- [Filters by tags and carriers](query-filters.md)
 
 ## Data and the write path
 
