@@ -27,6 +27,9 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     /** During a backlog, this many timers per interval measure for how long the process is suspended. */
     private static final int STALL_PROBE_COUNT = 5;
 
+    /** Half of the backlog at which writers wait. A node that keeps up with less need not give up its redundancy. */
+    private static final long MIN_OVERLOAD_AGE_MS = 450;
+
     private static final long OVERLOAD_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** The backlogs of a failover must not limit updates. */
@@ -68,7 +71,7 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
         overloadEndNs = failoverEndNs;
     }
 
-    /** Returns whether an engine had a backlog in the last second while the node had no free CPU time. */
+    /** Returns whether an engine had a long backlog in the last second while the node had no free CPU time. */
     public boolean isOverloaded() {
         return runtime.getMonotonicNs() - overloadEndNs < 0;
     }
@@ -141,7 +144,9 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
         if (!ClusterBacklog.hasBacklog(report)) {
             return report;
         }
-        if (cpu.getState() != CpuState.CPU_FREE) {
+        if (cpu.getState() != CpuState.CPU_FREE
+                && Stream.concat(zones.stream(), partitions.stream())
+                        .anyMatch(backlog -> backlog.getAgeMs() >= MIN_OVERLOAD_AGE_MS)) {
             overloadEndNs = lastReportNs + OVERLOAD_DURATION_NS;
         }
         return isFailingOver() ? clearBacklogs(report) : report;

@@ -84,6 +84,13 @@ final class Coordinators {
         return overloads.isOverloaded(nodeId) ? coreCount / 2.0 : coreCount;
     }
 
+    /** Returns whether an evaluator of {@code cores} would take most of {@code nodeId}. */
+    boolean isOversized(int nodeId, double cores) {
+        return view.findMember(nodeId)
+                .filter(member -> member.getCoreCount() > 0 && HEADROOM_FACTOR * cores > member.getCoreCount())
+                .isPresent();
+    }
+
     boolean lacksMemory(int nodeId) {
         return shortages.isOngoing(nodeId);
     }
@@ -106,6 +113,7 @@ final class Coordinators {
     /** Returns whether {@code nodeId} has the resources for an evaluator of {@code cores} that it need not take. */
     boolean hasHeadroom(int nodeId, double cores) {
         return hasMemoryForMoves(nodeId)
+                && !isOversized(nodeId, cores)
                 && !overloads.isInBackoff(nodeId)
                 && observation
                         .findReport(nodeId)

@@ -75,6 +75,16 @@ final class RedundancyPlanner {
         }
     }
 
+    /** Drops the second evaluator of a shard that alone takes most of a node, since both would saturate theirs. */
+    void removeOversizedEvaluators() {
+        for (Shard shard : shards) {
+            int secondId = shard.evaluatorIds().getLast();
+            if (coordinators.isOversized(secondId, shard.cores()) && isRedundant(shard, secondId)) {
+                table.removeEvaluator(shard, secondId);
+            }
+        }
+    }
+
     /**
      * Drops half of the redundant work of each overloaded node: first its second evaluators, and then the first ones whose
      * twins are on nodes that are not overloaded.

@@ -45,10 +45,23 @@ final class ZoneActivity {
                                 load.getZone(), report.getMember().getNodeId())) {
                     loadsByTile
                             .computeIfAbsent(ZoneKeys.getTile(load.getZone()), _ -> new ArrayList<>())
-                            .add(load);
+                            .add(load.toBuilder()
+                                    .setUtilization(computeUtilization(load, report))
+                                    .build());
                 }
             }
         }
+    }
+
+    /**
+     * A tick uses all cores of its node, so dividing a zone helps only if it takes most of them, or if it lags on a node that
+     * has none left.
+     */
+    private static double computeUtilization(ZoneLoad load, NodeReport report) {
+        int coreCount = load.getLagging() && report.getOverloaded()
+                ? 1
+                : Math.max(1, report.getMember().getCoreCount());
+        return Math.min(1, Math.max(load.getUtilization(), load.getUsedCores()) / coreCount);
     }
 
     /** Counts the queries that an evaluator serves or shadows. */

@@ -109,6 +109,7 @@ final class ZonePlanner {
                 zone -> view.findRoute(zone).map(ZoneRoute::nodeIds).orElse(List.of()));
         planner.orderEvaluators();
         planner.removeSurplusEvaluators(policy.getZoneReplicas());
+        planner.removeOversizedEvaluators();
         planner.shedEvaluators(overloads);
         if (policy.getZoneReplicas() > 1) {
             planner.addMissingEvaluators(isEditable);

@@ -16,6 +16,10 @@ final class ZoneWork {
     /** A surge that is shorter than this should not move zones. */
     private static final double TIME_CONSTANT_MS = 15_000;
 
+    // What a port with wide clouds takes once its trucks report.
+    private static final double DENSE_CORES = 1.3;
+    private static final double DENSE_CORES_PER_QUERY = 0.0012;
+
     private Map<ZoneKey, Double> coresByShard = Map.of();
     private long updateMs;
 
@@ -30,12 +34,19 @@ final class ZoneWork {
                     .toList();
             double previousCores = getCores(shard.getZone());
             double cores =
-                    loads.isEmpty() ? previousCores : ZoneActivity.sumPerEvaluator(loads, ZoneLoad::getUsedCores);
+                    loads.isEmpty() ? previousCores : ZoneActivity.sumPerEvaluator(loads, ZoneWork::estimateCores);
             if (activity.isWarm(ZoneKeys.getTile(shard.getZone()))) {
                 nextCores.put(shard.getZone(), previousCores + newShare * (cores - previousCores));
             }
         }
         coresByShard = nextCores;
+    }
+
+    private static double estimateCores(ZoneLoad load) {
+        int queryCount = ZoneActivity.countQueries(load);
+        return load.getDense() && queryCount >= ZoneResizer.MIN_DIVISIBLE_DENSE_QUERY_COUNT
+                ? Math.max(load.getUsedCores(), DENSE_CORES + DENSE_CORES_PER_QUERY * queryCount)
+                : load.getUsedCores();
     }
 
     /** A shard that has not been measured is estimated from the largest one that it overlaps. */

@@ -198,6 +198,22 @@ final class EvaluatorPlanningTest {
         assertThat(countEvaluatorsByNode(cluster)).containsOnlyKeys(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, 2", "12, 1"})
+    void busyZoneUsesTheCoresOfItsNodeAndIsRepeatedOnlyIfItFits(double usedCores, int expectedEvaluatorCount) {
+        SimulatedCluster cluster = createWarmCluster(createMembers(3).stream()
+                .map(member -> member.toBuilder().setCoreCount(16).build())
+                .toList());
+        ZoneKey zone = cluster.getOccupiedZones().getFirst().getZone();
+        cluster.zoneModel = load -> load.setQueryCount(100)
+                .setUsedCores(load.getZone().equals(zone) ? usedCores : 0.1)
+                .setUtilization(Math.min(1, load.getUsedCores()));
+        cluster.reportEditor = report -> report.setIdleCores(3);
+        cluster.runSeconds(50);
+
+        assertThat(new StateView(cluster.state).findEvaluatorIds(zone)).hasSize(expectedEvaluatorCount);
+    }
+
     @Test
     void balancesByMeasuredWork() {
         SimulatedCluster cluster = createWarmCluster(createMembers(6));
@@ -220,7 +236,7 @@ final class EvaluatorPlanningTest {
                 .filter(shard -> shard.getZone().getTile().equals(zone.getTile()))
                 .count();
         cluster.zoneModel = load -> load.setQueryMemoryShare(
-                load.getZone().getTile().equals(zone.getTile()) ? 0.6f / countShards.getAsLong() : 0);
+                load.getZone().getTile().equals(zone.getTile()) ? 0.8f / countShards.getAsLong() : 0);
         cluster.runSeconds(1);
         assertThat(countShards.getAsLong()).isEqualTo(2);
 
