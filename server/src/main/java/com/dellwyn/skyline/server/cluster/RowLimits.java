@@ -3,8 +3,8 @@ package com.dellwyn.skyline.server.cluster;
 import com.dellwyn.skyline.server.proto.ReplicaMemory;
 
 /**
- * The shares of a node's heap that the rows of its replicas may take, alone and with the candidate engines of those that it
- * leads. See journal/memory-admission.md.
+ * The shares of a node's heap that the rows of its replicas may take, alone and with their candidate
+ * engines. See journal/memory-admission.md.
  */
 public final class RowLimits {
     /** Above this share, new trucks are refused. */
@@ -35,6 +35,11 @@ public final class RowLimits {
     /** Returns what admission charges a leader in addition to the rows of its partition. */
     public static long computeLeaderBytes(long rowBytes, int truckCount) {
         return estimateCandidateBytes(rowBytes, truckCount) + (long) QUERY_BYTES_PER_LED_TRUCK * truckCount;
+    }
+
+    /** A follower may stream candidates too, and may have to lead after a failure. */
+    public static long computeFollowerBytes(long rowBytes, int truckCount) {
+        return Math.max(CANDIDATE_BYTES_PER_ROW_BYTE * rowBytes, computeLeaderBytes(rowBytes, truckCount) / 3);
     }
 
     /** Returns whether no handoff may add trucks to a leader whose rows and candidates take {@code totalBytes}. */

@@ -297,6 +297,8 @@ public final class StateView implements ClusterView {
                 .sorted(Comparator.comparing(this::isNodeDown)
                         .thenComparing(id -> !voterIds.contains(id))
                         .thenComparing(id -> id != evaluatorId)
+                        .thenComparing(
+                                id -> findMember(id).filter(Member::getStopping).isPresent())
                         .thenComparing(this::isNodeSlow)
                         .thenComparing(twinIds::contains)
                         .thenComparing(id -> getLane(id) != getLane(evaluatorId))

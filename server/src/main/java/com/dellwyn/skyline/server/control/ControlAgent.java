@@ -488,9 +488,9 @@ public final class ControlAgent implements AutoCloseable {
         return Math.min(truckCount / REBUILT_TRUCKS_PER_MS, MAX_LEADERSHIP_SPACING_MS / partitionCount);
     }
 
-    /** One at a time, because every cut waits for the slowest new leader. The first pause lets the moved queries open. */
+    /** With one evaluator per zone, the streams follow the leaders, and every cut waits for the slowest new source. So leaders move one at a time. The first pause lets the moved queries open. */
     private void spaceOutPartitionTransfers() throws InterruptedException {
-        List<PartitionLoad> loads = roles.getPartitionLoads();
+        List<PartitionLoad> loads = views.get().getZoneReplicaCount() == 1 ? roles.getPartitionLoads() : List.of();
         long dueMs = runtime.getMonotonicMs();
         for (int index = 0; index < loads.size() && hasSuccessor(Roles.PARTITION); index++) {
             dueMs += computeTransferPauseMs(loads.get(index).getTruckCount(), loads.size());

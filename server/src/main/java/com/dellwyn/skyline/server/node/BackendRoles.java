@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class BackendRoles implements LocalRoles, AutoCloseable {
     private static final int MAX_POOL_THREAD_COUNT = 16;
 
+    /** The property also turns admission off. It keeps all second evaluators, for comparisons as in journal/lanes-and-evaluators.md. */
+    private static final boolean IGNORES_OVERLOAD = Boolean.getBoolean("skyline.ignoreLag");
+
     private final NodeEnvironment environment;
     private final Resources resources = new Resources();
     private final LateCutMeter lateCuts;
@@ -189,7 +192,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
 
     @Override
     public boolean isOverloaded() {
-        return backlogs.isOverloaded();
+        return backlogs.isOverloaded() && !IGNORES_OVERLOAD;
     }
 
     @Override

@@ -111,6 +111,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private volatile long lastUpdateMs;
     private volatile long rowByteCount;
     private volatile long candidateByteCount;
+    private volatile long followerByteCount;
 
     HostedPartition(int partition, ChangeFeed feed, Environment environment) {
         runtime = environment.runtime();
@@ -172,9 +173,9 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         return rowByteCount;
     }
 
-    /** Returns {@link RowLimits#computeLeaderBytes}, or 0 unless this replica leads. */
+    /** Returns what admission charges this replica in addition to its rows. */
     long getCandidateByteCount() {
-        return isServing() ? candidateByteCount : 0;
+        return isServing() ? candidateByteCount : followerByteCount;
     }
 
     /** Tells open exports that only they still keep the current rows on the heap. */
@@ -503,6 +504,8 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         ageMeter.onEntryApplied();
         appliedSequence = state.getSequence();
         candidateByteCount = RowLimits.computeLeaderBytes(
+                state.getTrucks().getByteCount(), state.getTrucks().getTruckCount());
+        followerByteCount = RowLimits.computeFollowerBytes(
                 state.getTrucks().getByteCount(), state.getTrucks().getTruckCount());
         rowByteCount = state.getByteCount();
     }

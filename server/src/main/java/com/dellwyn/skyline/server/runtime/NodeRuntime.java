@@ -39,6 +39,11 @@ public interface NodeRuntime {
         return CpuTimes.UNKNOWN;
     }
 
+    /** Returns the time that the JIT compiler's threads have worked, added up. */
+    default long getCompilationMs() {
+        return 0;
+    }
+
     default long getMaxHeapBytes() {
         return Runtime.getRuntime().maxMemory();
     }

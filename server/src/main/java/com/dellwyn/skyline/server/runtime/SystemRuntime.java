@@ -73,6 +73,11 @@ public final class SystemRuntime implements NodeRuntime {
     }
 
     @Override
+    public long getCompilationMs() {
+        return ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+    }
+
+    @Override
     public HeapGenerations getHeapGenerations() {
         return HeapGenerations.readGenerations();
     }

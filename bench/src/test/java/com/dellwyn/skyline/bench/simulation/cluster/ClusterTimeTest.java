@@ -460,8 +460,9 @@ final class ClusterTimeTest {
                 .isIn(APPLIED, "UNAVAILABLE");
     }
 
+    /** Returns a truck of partition 1. The other trucks are in partition 0. */
     private static Update.Builder createEasternTruck() {
-        return createTruck("T").setFixes(0, Fix.newBuilder().setLat(40).setLon(-75));
+        return createTruck("T").setFixes(0, Fix.newBuilder().setLat(35).setLon(-80));
     }
 
     private static UpdateRequest createRequest(Update.Builder update) {

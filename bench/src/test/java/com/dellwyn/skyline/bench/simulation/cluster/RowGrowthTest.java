@@ -14,11 +14,9 @@ import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToLongBiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowGrowthTest {
     private static final int TRUCK_COUNT = 2_000;
@@ -146,19 +144,7 @@ final class RowGrowthTest {
     }
 
     @Test
-    void admittedFleetFitsTheLeadersThatRemainAfterAFailure() {
-        assertRemainingLeaderFits(RowLimits::estimateCandidateBytes);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "admission reserves the memory of queries only for a node's present leaderships",
-            withExceptions = AssertionError.class)
     void admittedFleetLeavesMemoryForQueriesAfterAFailure() {
-        assertRemainingLeaderFits(RowLimits::computeLeaderBytes);
-    }
-
-    private static void assertRemainingLeaderFits(ToLongBiFunction<Long, Integer> leaderBytes) {
         SeedRunner.runSeed(1, simulation -> {
             SimulatedCluster cluster =
                     new SimulatedCluster(simulation, new ClusterSettings(3, 24, 20, 32, 2, 0, Duration.ofMillis(1)));
@@ -170,7 +156,7 @@ final class RowGrowthTest {
                     .count();
 
             long rowBytes = cluster.getNode(1).getRowBytes();
-            assertThat(rowBytes + leaderBytes.applyAsLong(rowBytes, (int) truckCount) / 2)
+            assertThat(rowBytes + RowLimits.computeLeaderBytes(rowBytes, (int) truckCount) / 2)
                     .as("the rows and the candidates of a node that leads half of the trucks")
                     .isLessThanOrEqualTo(HEAP_BYTES * 6 / 10);
         });

@@ -79,9 +79,11 @@ final class Coordinators {
 
     /** An overloaded node counts with half of its cores, so that balancing takes work from it. */
     double getCapacity(int nodeId) {
-        int coreCount =
-                Math.max(1, view.findMember(nodeId).map(Member::getCoreCount).orElse(1));
-        return overloads.isOverloaded(nodeId) ? coreCount / 2.0 : coreCount;
+        return getCoreCount(nodeId) / (overloads.isOverloaded(nodeId) ? 2.0 : 1.0);
+    }
+
+    int getCoreCount(int nodeId) {
+        return Math.max(1, view.findMember(nodeId).map(Member::getCoreCount).orElse(1));
     }
 
     /** Returns whether an evaluator of {@code cores} would take most of {@code nodeId}. */

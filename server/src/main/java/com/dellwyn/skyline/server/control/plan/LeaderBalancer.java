@@ -27,6 +27,10 @@ import java.util.stream.Collectors;
 final class LeaderBalancer {
     private record LeadershipKey(int groupId, int nodeId) {}
 
+    private record LeaderKey(int groupId, int nodeId) {}
+
+    private record DepositionKey(int nodeId) {}
+
     private record LoadingKey(int nodeId) {}
 
     private record OutageKey(int groupId) {}
@@ -38,6 +42,9 @@ final class LeaderBalancer {
 
     /** A node gets no costly leadership while it loads zones, unless that lasts this long, as for lack of memory. */
     private static final long MAX_LOADING_MS = 120_000;
+
+    /** Followers replace a leader that is later than its peers, so its node gets no leadership back for this long. */
+    private static final long DEPOSITION_COOLDOWN_MS = 30_000;
 
     private static final long STABLE_LEADERSHIP_MS = 10_000;
 
@@ -111,6 +118,16 @@ final class LeaderBalancer {
             for (int nodeId : StateView.getHostNodeIds(group)) {
                 LeadershipKey key = new LeadershipKey(group.getGroupId(), nodeId);
                 boolean isLeader = leaderId.equals(Optional.of(nodeId));
+                if (isLeader) {
+                    history.recordAction(new LeaderKey(group.getGroupId(), nodeId));
+                } else if (leaderId.isPresent()
+                        && observation.mayTakeWork(nodeId)
+                        && history.hasActedWithin(
+                                new LeaderKey(group.getGroupId(), nodeId), 4 * observation.getReportIntervalMs())
+                        && !history.hasActedWithin(
+                                new LeadershipKey(group.getGroupId(), leaderId.get()), STABLE_LEADERSHIP_MS)) {
+                    history.recordAction(new DepositionKey(nodeId));
+                }
                 boolean hasLasted = history.hasPersisted(key, isLeader, STABLE_LEADERSHIP_MS);
                 areStable &= !isLeader || hasLasted || history.hasActedWithin(key, 2 * STABLE_LEADERSHIP_MS);
             }
@@ -129,6 +146,7 @@ final class LeaderBalancer {
         }
         Optional<Integer> targetId = group.getTargetNodeIdsList().stream()
                 .filter(id -> assignableIds.contains(id) && getLeaderCount(leaderId) - getLeaderCount(id) >= 2)
+                .filter(id -> !history.hasActedWithin(new DepositionKey(id), DEPOSITION_COOLDOWN_MS))
                 .filter(id -> observation.mayTakeWork(id) && (!isCostly || !loadingNodeIds.contains(id)))
                 .min(Comparator.comparingInt(this::getLeaderCount))
                 .filter(id -> isAvailable(id, isCostly) && observation.isCaughtUp(id, group.getGroupId()));

@@ -13,6 +13,8 @@ import java.util.Set;
 final class OverloadTracker {
     private record OverloadKey(int nodeId) {}
 
+    private record CompilingKey(int nodeId) {}
+
     private record SheddingKey(int nodeId) {}
 
     private record AssignmentKey(int nodeId) {}
@@ -21,6 +23,9 @@ final class OverloadTracker {
 
     /** A node reports one long tick as an overload for a second. */
     private static final long MIN_OVERLOAD_MS = 1500;
+
+    /** An overload ends by itself once the engines are compiled, and loading the evaluators again would prolong it. */
+    private static final long MIN_COMPILING_OVERLOAD_MS = 20_000;
 
     /** The next report but one shows what the previous step has gained. */
     private static final long SHEDDING_INTERVAL_MS = 2000;
@@ -44,7 +49,12 @@ final class OverloadTracker {
         backoffs.values().removeIf(backoff -> nowMs - backoff.endMs() > MAX_BACKOFF_MS);
         for (NodeReport report : observation.getLiveReports()) {
             int nodeId = report.getMember().getNodeId();
-            if (history.hasPersisted(new OverloadKey(nodeId), report.getOverloaded(), MIN_OVERLOAD_MS)) {
+            boolean isLasting =
+                    history.hasPersisted(new CompilingKey(nodeId), report.getOverloaded(), MIN_COMPILING_OVERLOAD_MS);
+            if (history.hasPersisted(
+                    new OverloadKey(nodeId),
+                    report.getOverloaded() && (isLasting || !report.getCompiling()),
+                    MIN_OVERLOAD_MS)) {
                 overloadedIds.add(nodeId);
                 long durationMs = computeBackoffMs(nodeId);
                 backoffs.put(nodeId, new Backoff(nowMs + durationMs, durationMs));

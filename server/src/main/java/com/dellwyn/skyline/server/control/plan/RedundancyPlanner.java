@@ -7,10 +7,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -86,28 +86,45 @@ final class RedundancyPlanner {
     }
 
     /**
-     * Drops half of the redundant work of each overloaded node: first its second evaluators, and then the first ones whose
-     * twins are on nodes that are not overloaded.
+     * Drops half of the redundant work of each overloaded node, its second evaluators first. If several nodes have been
+     * overloaded, the cluster is too small, and no node may be left alone with much more than its share of the zones.
      */
     void shedEvaluators(OverloadTracker overloads) {
-        for (int nodeId : coordinators.getAssignableIds()) {
+        SortedSet<Integer> nodeIds = coordinators.getAssignableIds();
+        double loadLimit = nodeIds.stream().filter(overloads::isInBackoff).count() > 1
+                ? shards.stream()
+                                .filter(Shard::isWarm)
+                                .mapToDouble(Shard::weight)
+                                .sum()
+                        / nodeIds.stream().mapToInt(coordinators::getCoreCount).sum()
+                : Double.POSITIVE_INFINITY;
+        for (int nodeId : nodeIds) {
             if (!overloads.tryStartShedding(nodeId)) {
                 continue;
             }
             List<Shard> redundantShards = shards.stream()
                     .filter(shard -> shard.isWarm() && isRedundant(shard, nodeId))
-                    .filter(shard -> shard.evaluatorIds().getLast() == nodeId
-                            || !overloads.isOverloaded(shard.evaluatorIds().getLast()))
                     .sorted(Comparator.comparing(shard -> shard.evaluatorIds().getFirst() == nodeId))
                     .toList();
             double remainingWeight =
                     redundantShards.stream().mapToDouble(Shard::weight).sum() / 2;
-            for (Iterator<Shard> iterator = redundantShards.iterator(); iterator.hasNext() && remainingWeight > 0; ) {
-                Shard shard = iterator.next();
-                table.removeEvaluator(shard, nodeId);
-                remainingWeight -= shard.weight();
+            for (Shard shard : redundantShards) {
+                if (remainingWeight > 0
+                        && computeSoleLoad(shard.listOtherIds(nodeId).getFirst()) < loadLimit) {
+                    table.removeEvaluator(shard, nodeId);
+                    remainingWeight -= shard.weight();
+                }
             }
         }
+    }
+
+    /** Returns the weight per core of the warm shards that have no other evaluator than {@code nodeId}. */
+    private double computeSoleLoad(int nodeId) {
+        return shards.stream()
+                        .filter(shard -> shard.isWarm() && shard.evaluatorIds().equals(List.of(nodeId)))
+                        .mapToDouble(Shard::weight)
+                        .sum()
+                / coordinators.getCoreCount(nodeId);
     }
 
     /** Gives the shards that {@code isEditable} accepts their second evaluator, where a node has the resources. */

@@ -150,12 +150,12 @@ final class EvaluatorPlanningTest {
     }
 
     @Test
-    void saturatedClusterShedsOnlySecondEvaluatorsAndRarelyRetries() {
+    void saturatedClusterKeepsOneEvaluatorPerZoneAndRarelyRetries() {
         SimulatedCluster cluster = createWarmCluster(createMembers(3));
         List<ZoneAssignment> zones = cluster.getOccupiedZones();
         cluster.reportEditor = report -> report.setOverloaded(true);
         cluster.runSeconds(10);
-        assertThat(cluster.getOccupiedEvaluators()).isEqualTo(zones);
+        assertThat(cluster.getOccupiedEvaluators()).hasSameSizeAs(zones);
 
         Map<Integer, Long> capacities = countEvaluatorsByNode(cluster);
         cluster.reportEditor = report -> report.setOverloaded(report.getZoneLoadsCount()
@@ -166,6 +166,32 @@ final class EvaluatorPlanningTest {
             overloadedSeconds += cluster.getOccupiedEvaluators().size() > zones.size() ? 1 : 0;
         }
         assertThat(overloadedSeconds).isBetween(1, 30);
+    }
+
+    @Test
+    void overloadOfMostNodesDoesNotLeaveTheirZonesToTheLast() {
+        SimulatedCluster cluster = createWarmCluster(createMembers(3));
+        cluster.reportEditor = report ->
+                report.setOverloaded(report.getMember().getNodeId() != 2).setIdleCores(0);
+        cluster.zoneModel = load -> load.setQueryCount(10).setUsedCores(0.3);
+        cluster.runSeconds(10);
+        cluster.reportEditor = report -> report.setOverloaded(true).setIdleCores(0);
+        cluster.runSeconds(10);
+
+        assertThat(countEvaluators(cluster, 2))
+                .isLessThanOrEqualTo(cluster.getOccupiedZones().size() / 3 + 2);
+    }
+
+    @Test
+    void overloadWhileTheJvmCompilesCostsNoEvaluatorUnlessItLasts() {
+        SimulatedCluster cluster = createWarmCluster(createMembers(3));
+        List<ZoneAssignment> evaluators = cluster.getOccupiedEvaluators();
+        cluster.reportEditor = report -> report.setOverloaded(true).setCompiling(true);
+        cluster.runSeconds(18);
+        assertThat(cluster.getOccupiedEvaluators()).hasSameSizeAs(evaluators);
+
+        cluster.runSeconds(6);
+        assertThat(cluster.getOccupiedEvaluators()).hasSizeLessThan(evaluators.size());
     }
 
     @Test

@@ -247,7 +247,7 @@ final class ReplicaPlanningTest {
         }
         assertThat(cluster.transferRounds).allMatch(List::isEmpty);
 
-        cluster.runSeconds(20);
+        cluster.runSeconds(45);
         assertThat(cluster.countLeadersByNode().values()).containsExactlyInAnyOrder(13L, 13L, 14L);
     }
 

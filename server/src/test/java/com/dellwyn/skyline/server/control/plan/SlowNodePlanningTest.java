@@ -109,6 +109,16 @@ final class SlowNodePlanningTest {
     }
 
     @Test
+    void nodeWhoseFollowersReplacedItGetsNoLeadershipBackSoon() {
+        cluster.state.getPartitionsList().forEach(group -> cluster.leaderIds.replace(group.getGroupId(), 2, 1));
+        cluster.runSeconds(28);
+        assertThat(cluster.countLeadersByNode()).doesNotContainKey(2);
+
+        cluster.runSeconds(30);
+        assertThat(cluster.countLeadersByNode()).containsEntry(2, 4L);
+    }
+
+    @Test
     void nodeWithHotZonesIsNotSlow() {
         cluster.reportEditor = report -> {
             if (report.getMember().getNodeId() == 2) {

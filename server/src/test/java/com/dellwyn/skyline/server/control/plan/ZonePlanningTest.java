@@ -315,8 +315,12 @@ final class ZonePlanningTest {
     }
 
     private static SimulatedCluster createWarmCluster() {
+        return createWarmCluster(3);
+    }
+
+    private static SimulatedCluster createWarmCluster(int nodeCount) {
         SimulatedCluster cluster =
-                new SimulatedCluster(0, createMembers(3), 4, SimulatedCluster.SINGLE_EVALUATOR_POLICY);
+                new SimulatedCluster(0, createMembers(nodeCount), 4, SimulatedCluster.SINGLE_EVALUATOR_POLICY);
         cluster.zonesAreWarm = true;
         return cluster;
     }
@@ -327,7 +331,7 @@ final class ZonePlanningTest {
 
     private static long countShardsOfHotDock(
             IntToDoubleFunction utilizationByShardCount, UnaryOperator<ZoneLoad.Builder> adjustment) {
-        SimulatedCluster cluster = createWarmCluster();
+        SimulatedCluster cluster = createWarmCluster(12);
         cluster.zoneModel = load -> ZoneKeys.getTile(load.getZone()).contains(DOCK.project())
                 ? adjustment
                         .apply(load.setQueryCount(1000))
