@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.assembly;
 
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import com.dellwyn.skyline.engine.stream.Inventory;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
@@ -48,6 +49,7 @@ final class CandidateStore {
     private final LongArrayList digests = new LongArrayList();
     private final LongArrayList origins = new LongArrayList();
     private final LongArrayList publishedOrigins = new LongArrayList();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final BitSet isChanged = new BitSet();
 
     /** The last copy of each changed slot. A slot without an origin keeps its id until the cut is published. */
@@ -120,6 +122,14 @@ final class CandidateStore {
         }
         replaceCopy(slot, origin, truck);
         return slot;
+    }
+
+    /** Prepares changes of at most {@link Prefetcher#GROUP_SIZE} {@code slots}, of which it skips negative ones. */
+    void prefetchSlots(IntArrayList slots) {
+        publishedTrucks.prefetch(prefetcher, slots, 0, TruckRecord.ID_OFFSET + 1);
+        prefetcher.prefetchRows(origins.elements(), 1, slots, 0);
+        prefetcher.prefetchRows(publishedOrigins.elements(), 1, slots, 0);
+        prefetcher.prefetchRows(digests.elements(), 1, slots, 0);
     }
 
     boolean holdsId(int slot, byte[] truck) {

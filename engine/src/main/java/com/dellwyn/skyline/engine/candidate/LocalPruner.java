@@ -22,6 +22,7 @@ import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.model.TruckSelector;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
@@ -144,6 +145,14 @@ final class LocalPruner {
             removeFromIndex(row);
         } else {
             updateBounds(row, TruckRecord.getCriteria(truck), cloud);
+        }
+    }
+
+    /** Prepares calls of {@link #putTruck} for a group of {@code slots}. */
+    void prefetchSlots(Prefetcher prefetcher, IntArrayList slots, int position) {
+        if (selector.selectsAll()) {
+            table.prefetchRows(prefetcher, slots, position);
+            states.prefetchRows(prefetcher, slots, position);
         }
     }
 

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.candidate;
 
 import static com.dellwyn.skyline.engine.geometry.Species.FLOATS;
 
+import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
 
 /**
@@ -12,6 +13,7 @@ import jdk.incubator.vector.FloatVector;
  */
 final class SectorFloors {
     static final int SECTOR_COUNT = Integer.SIZE;
+    static final int LINE_SIZE = 3;
 
     /** A linear function's maximum in a sector exceeds that on its rays by at most this share. */
     private static final float BULGE = 0.005f;
@@ -32,16 +34,43 @@ final class SectorFloors {
 
     private SectorFloors() {}
 
-    /** Writes the floors of one line to {@code target} from {@code targetOffset} on. */
-    static void computeFloors(float a, float b, float offset, float[] target, int targetOffset) {
+    /** Raises {@code floors} to those of the lines [first, end). Each line is three elements of {@code lines}: a, b and the offset. */
+    static void raiseFloors(float[] floors, float[] lines, int first, int end) {
         for (int sector = 0; sector < SECTOR_COUNT; sector += FLOATS.length()) {
-            FloatVector first = FloatVector.fromArray(FLOATS, COSINES, sector)
-                    .mul(a)
-                    .add(FloatVector.fromArray(FLOATS, SINES, sector).mul(b));
-            FloatVector second = FloatVector.fromArray(FLOATS, COSINES, sector + 1)
-                    .mul(a)
-                    .add(FloatVector.fromArray(FLOATS, SINES, sector + 1).mul(b));
-            first.blend(second, second.lt(first)).sub(offset).intoArray(target, targetOffset + sector);
+            FloatVector firstCosines = FloatVector.fromArray(FLOATS, COSINES, sector);
+            FloatVector firstSines = FloatVector.fromArray(FLOATS, SINES, sector);
+            FloatVector secondCosines = FloatVector.fromArray(FLOATS, COSINES, sector + 1);
+            FloatVector secondSines = FloatVector.fromArray(FLOATS, SINES, sector + 1);
+            FloatVector highest = FloatVector.fromArray(FLOATS, floors, sector);
+            for (int line = LINE_SIZE * first; line < LINE_SIZE * end; line += LINE_SIZE) {
+                FloatVector firstRay = firstCosines.mul(lines[line]).add(firstSines.mul(lines[line + 1]));
+                FloatVector secondRay = secondCosines.mul(lines[line]).add(secondSines.mul(lines[line + 1]));
+                FloatVector floor =
+                        firstRay.blend(secondRay, secondRay.lt(firstRay)).sub(lines[line + 2]);
+                highest = highest.blend(floor, highest.lt(floor));
+            }
+            highest.intoArray(floors, sector);
+        }
+    }
+
+    /** Writes for each of the first {@code lineCount} lines a bit for each sector in which its floor is below {@code values}. */
+    static void matchLowerLines(float[] lines, int lineCount, float[] values, int[] sectorsByLine) {
+        Arrays.fill(sectorsByLine, 0, lineCount, 0);
+        for (int sector = 0; sector < SECTOR_COUNT; sector += FLOATS.length()) {
+            FloatVector firstCosines = FloatVector.fromArray(FLOATS, COSINES, sector);
+            FloatVector firstSines = FloatVector.fromArray(FLOATS, SINES, sector);
+            FloatVector secondCosines = FloatVector.fromArray(FLOATS, COSINES, sector + 1);
+            FloatVector secondSines = FloatVector.fromArray(FLOATS, SINES, sector + 1);
+            FloatVector value = FloatVector.fromArray(FLOATS, values, sector);
+            for (int index = 0, line = 0; index < lineCount; index++, line += LINE_SIZE) {
+                FloatVector firstRay = firstCosines.mul(lines[line]).add(firstSines.mul(lines[line + 1]));
+                FloatVector secondRay = secondCosines.mul(lines[line]).add(secondSines.mul(lines[line + 1]));
+                sectorsByLine[index] |= (int) firstRay.blend(secondRay, secondRay.lt(firstRay))
+                                .sub(lines[line + 2])
+                                .lt(value)
+                                .toLong()
+                        << sector;
+            }
         }
     }
 

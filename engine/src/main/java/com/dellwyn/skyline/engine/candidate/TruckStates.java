@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.engine.candidate;
 
+import com.dellwyn.skyline.engine.storage.Prefetcher;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
 /**
  * By row, what a pruner has concluded about a truck: its flags, the best criteria for which the conclusions hold, the
  * radius of its reach, and the masks of the streams that it reaches and that ship it. A row is 32 bytes for up to 64 streams. Calls for
@@ -56,6 +59,10 @@ final class TruckStates {
             rowLimit = newRowLimit;
             rowSize = newRowSize;
         }
+    }
+
+    void prefetchRows(Prefetcher prefetcher, IntArrayList rowList, int position) {
+        prefetcher.prefetchRows(rows, rowSize, rowList, position);
     }
 
     /** Returns whether {@code row} has any of {@code flags}. */

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.candidate;
 
+import static com.dellwyn.skyline.engine.candidate.SectorFloors.LINE_SIZE;
 import static com.dellwyn.skyline.engine.candidate.SectorFloors.SECTOR_COUNT;
 
 import com.dellwyn.skyline.engine.geometry.Area;
@@ -31,6 +32,7 @@ final class ZoneReach {
 
     private final StreamSet streams;
     private final float[] floors = new float[SECTOR_COUNT];
+    private final float[] selectedLines = new float[LINE_SIZE * WitnessTable.MAX_WITNESS_COUNT];
     private final float[] edges = new float[3 * Area.CORNER_COUNT];
 
     /** By sector, the floor that the excluded zones need, without those that {@code circleNearness} stands for. */
@@ -47,9 +49,12 @@ final class ZoneReach {
 
     // By rival.
     private int[] rivalRows = {};
-    private int[] coveredSectors = {};
-    private float[] rivalFloors = {};
+    private int[] uncoveredSectors = {};
+    private float[] lines = {};
     private int rivalCount;
+
+    /** How many of the rivals {@code floors} includes. */
+    private int appliedCount;
 
     private Ball region = new Ball(1, 0, 0, 0);
     private Plane plane = Plane.createTangent(new Direction(1, 0, 0));
@@ -87,6 +92,7 @@ final class ZoneReach {
         Arrays.fill(neededFloors, 0);
         circleNearness = 0;
         rivalCount = 0;
+        appliedCount = 0;
     }
 
     /** Adds a truck that is anywhere in {@code rival} and whose criteria are no worse. {@link #excludeZones} must follow. */
@@ -101,22 +107,20 @@ final class ZoneReach {
         }
         if (rivalCount == rivalRows.length) {
             rivalRows = IntArrays.grow(rivalRows, rivalCount + 1);
-            coveredSectors = new int[rivalRows.length];
-            rivalFloors = FloatArrays.ensureCapacity(rivalFloors, rivalRows.length * SECTOR_COUNT);
+            uncoveredSectors = new int[rivalRows.length];
+            lines = Arrays.copyOf(lines, LINE_SIZE * rivalRows.length);
         }
         float scale = 2 / (squaredChord - VERSINE_FACTOR * radiusSum * radiusSum);
-        SectorFloors.computeFloors(
-                scale * plane.projectOnU(dx, dy, dz),
-                scale * plane.projectOnV(dx, dy, dz),
-                scale * (radiusSum + RELATIVE_ERROR * (float) Math.sqrt(squaredChord)),
-                rivalFloors,
-                rivalCount * SECTOR_COUNT);
-        SectorFloors.raiseValues(floors, rivalFloors, rivalCount * SECTOR_COUNT);
+        lines[LINE_SIZE * rivalCount] = scale * plane.projectOnU(dx, dy, dz);
+        lines[LINE_SIZE * rivalCount + 1] = scale * plane.projectOnV(dx, dy, dz);
+        lines[LINE_SIZE * rivalCount + 2] = scale * (radiusSum + RELATIVE_ERROR * (float) Math.sqrt(squaredChord));
         rivalRows[rivalCount++] = row;
     }
 
     /** Removes the zones in which a rival is a witness for every pickup. The getters are valid afterwards. */
     void excludeZones() {
+        SectorFloors.raiseFloors(floors, lines, appliedCount, rivalCount);
+        appliedCount = rivalCount;
         lowestFloor = SectorFloors.findMinimum(floors);
         float lowestExcludedGap = Float.MAX_VALUE;
         outerGap = Float.MAX_VALUE;
@@ -206,27 +210,29 @@ final class ZoneReach {
         Arrays.fill(floors, circleNearness);
         SectorFloors.raiseValues(neededFloors, floors, 0);
         int missingSectors = SectorFloors.matchLower(ZEROS, 0, neededFloors, 0);
-        for (int rival = 0; rival < rivalCount; rival++) {
-            coveredSectors[rival] = ~SectorFloors.matchLower(rivalFloors, rival * SECTOR_COUNT, neededFloors, 0);
+        SectorFloors.matchLowerLines(lines, rivalCount, neededFloors, uncoveredSectors);
+        int count = 0;
+        while (missingSectors != 0 && count < WitnessTable.MAX_WITNESS_COUNT) {
+            int rival = findWidestRival(missingSectors);
+            missingSectors &= uncoveredSectors[rival];
+            System.arraycopy(lines, LINE_SIZE * rival, selectedLines, LINE_SIZE * count, LINE_SIZE);
+            rows[offset + count++] = rivalRows[rival];
         }
+        Arrays.fill(rows, offset + count, offset + WitnessTable.MAX_WITNESS_COUNT, WitnessTable.NONE);
         Arrays.fill(floors, 0);
-        for (int position = offset; position < offset + WitnessTable.MAX_WITNESS_COUNT; position++) {
-            int bestScore = 0;
-            for (int rival = 0; missingSectors != 0 && rival < rivalCount; rival++) {
-                int sectorCount = Integer.bitCount(coveredSectors[rival] & missingSectors);
-                // The first of equal rivals wins, so a witness is rarely replaced.
-                bestScore = Math.max(bestScore, (sectorCount << Character.SIZE) - rival);
-            }
-            rows[position] = WitnessTable.NONE;
-            if (bestScore > 0) {
-                int rival = (char) -bestScore;
-                rows[position] = rivalRows[rival];
-                missingSectors &= ~coveredSectors[rival];
-                SectorFloors.raiseValues(floors, rivalFloors, rival * SECTOR_COUNT);
-            }
-        }
+        SectorFloors.raiseFloors(floors, selectedLines, 0, count);
         lowestFloor = SectorFloors.findMinimum(floors);
         return missingSectors == 0;
+    }
+
+    /** Returns the rival that covers the most of {@code sectors}. The first of equal ones wins, so a witness is rarely replaced. */
+    private int findWidestRival(int sectors) {
+        int lowestScore = Integer.MAX_VALUE;
+        for (int rival = 0; rival < rivalCount; rival++) {
+            lowestScore = Math.min(
+                    lowestScore, Integer.bitCount(uncoveredSectors[rival] & sectors) << Character.SIZE | rival);
+        }
+        return (char) lowestScore;
     }
 
     private void measureGaps(Ball ball) {

@@ -18,10 +18,13 @@ import org.jspecify.annotations.Nullable;
  * candidate that gains or loses cover is reviewed only at its next change or by a sweep.
  */
 final class FilterPool {
-    /** A supporter may drive 3 km at an excess of 10 km, and 27 km at 1,000 km, before its filter is replaced. */
-    private static final int SLACK_LEVEL_COUNT = 256;
+    /** A support key is this much weaker than its candidate, so that most small moves need no review. */
+    private static final int KEY_SLACK_LEVEL_COUNT = 96;
 
-    private static final int CHANGES_PER_SWEPT_SLOT = 8;
+    /** With that, a supporter may drive 3 km at an excess of 10 km, and 27 km at 1,000 km, before its filter is replaced. */
+    private static final int SLACK_LEVEL_COUNT = 2 * KEY_SLACK_LEVEL_COUNT;
+
+    private static final int CHANGES_PER_SWEPT_SLOT = 2;
 
     private record Filter(int cell, long firstGeneration) {}
 
@@ -32,7 +35,7 @@ final class FilterPool {
     private final IntArrayList queuedSlots = new IntArrayList();
     private final char[] foundCells = new char[FilterSet.MAX_DEPTH + 1];
 
-    /** By slot, the strongest filter that its candidate supports, or {@link Keys#NONE}. */
+    /** By slot, a filter that its candidate supports, nearly the strongest, or {@link Keys#NONE}. */
     private final LongArrayList supportKeys = new LongArrayList();
 
     /** By slot without a filter, the cells that covered it at its last review. Testing them first saves most searches. */
@@ -61,8 +64,12 @@ final class FilterPool {
         while (supportKeys.size() <= slot) {
             supportKeys.add(Keys.NONE);
         }
+        long previousKey = supportKeys.getLong(slot);
+        if (previousKey != Keys.NONE && fitsFilter(key, previousKey, 2 * KEY_SLACK_LEVEL_COUNT)) {
+            return;
+        }
         coveringCells = CharArrays.grow(coveringCells, supportKeys.size() * FilterSet.MAX_DEPTH);
-        supportKeys.set(slot, key);
+        supportKeys.set(slot, Keys.addLevels(key, KEY_SLACK_LEVEL_COUNT));
         queueSlot(slot);
     }
 
@@ -89,7 +96,7 @@ final class FilterPool {
             int slot = queuedSlots.getInt(position);
             long key = supportKeys.getLong(slot);
             isQueued.clear(slot);
-            if (hasFilter.get(slot) && !fitsFilter(key, getFilterKey(slot))) {
+            if (hasFilter.get(slot) && !fitsFilter(key, getFilterKey(slot), 3 * SLACK_LEVEL_COUNT)) {
                 retractFilter(slot);
             }
             if (key != Keys.NONE
@@ -121,6 +128,7 @@ final class FilterPool {
             retractions.retractGenerations(publishedGeneration);
         }
         filtersBySlot.clear();
+        queueSlots(_ -> true);
         hasFilter.clear();
         reallocateCells();
     }
@@ -149,10 +157,9 @@ final class FilterPool {
         }
     }
 
-    /** Returns whether {@code supportKey} supports {@code filterKey}, and could support no much stronger filter. */
-    private static boolean fitsFilter(long supportKey, long filterKey) {
-        return Keys.covers(supportKey, filterKey)
-                && Keys.covers(filterKey, Keys.addLevels(supportKey, 3 * SLACK_LEVEL_COUNT));
+    /** Returns whether {@code supportKey} supports {@code filterKey}, and is at most {@code levelCount} levels stronger. */
+    private static boolean fitsFilter(long supportKey, long filterKey, int levelCount) {
+        return Keys.covers(supportKey, filterKey) && Keys.covers(filterKey, Keys.addLevels(supportKey, levelCount));
     }
 
     private void reviewSlot(int slot, long supportKey, int depth) {

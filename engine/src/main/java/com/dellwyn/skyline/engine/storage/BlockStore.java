@@ -21,6 +21,9 @@ public final class BlockStore<A> {
     private static final int MAX_CAPACITY = Integer.MAX_VALUE - 2 * UNIT;
     private static final int MIN_SPARE_CAPACITY = 32 * UNIT;
 
+    /** From this many elements on, a store grows by an eighth instead of a third. */
+    private static final int MIN_LARGE_CAPACITY = 1 << 22;
+
     /** Each doubling of the block size has two to the power of this many size classes. */
     private static final int CLASS_BITS = 4;
 
@@ -187,7 +190,7 @@ public final class BlockStore<A> {
             return freeOffsets.popInt();
         }
         if (size > capacity - end) {
-            growArray((long) end + size, 3);
+            growArray((long) end + size, end < MIN_LARGE_CAPACITY ? 3 : 8);
         }
         end += size;
         return end - size;

@@ -5,8 +5,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 /**
  * Brings blocks of a {@link BlockStore} into the cache. Java has no prefetch instruction, so a loop over slots calls one
  * of these methods at each position, and at the start of each group it reads one element of each cache line. That loop
- * has so few instructions that dozens of misses overlap, and one miss alone costs as much as 20 overlapping ones. Negative
- * slots are skipped. Mutable and reused.
+ * has so few instructions that dozens of misses overlap, and one miss alone costs as much as 20 overlapping ones. Slots
+ * that are negative or beyond the store are skipped. Mutable and reused.
  */
 public final class Prefetcher {
     public static final int GROUP_SIZE = 64;
@@ -57,7 +57,8 @@ public final class Prefetcher {
     public void prefetchRows(long[] table, int rowSize, IntArrayList slots, int position) {
         long total = 0;
         for (int index = position; index < Math.min(slots.size(), position + GROUP_SIZE); index++) {
-            total += table[rowSize * slots.getInt(index)] + table[rowSize * slots.getInt(index) + rowSize - 1];
+            int offset = rowSize * slots.getInt(index);
+            total += offset >= 0 && offset < table.length ? table[offset] + table[offset + rowSize - 1] : 0;
         }
         sum = (int) total;
     }
@@ -76,9 +77,10 @@ public final class Prefetcher {
         int slotCount = Math.min(GROUP_SIZE, slots.size() - position);
         int[] elements = slots.elements();
         for (int index = 0; index < slotCount; index++) {
-            int slot = Math.max(0, elements[position + index]);
-            ranges[2 * index] = store.getOffset(slot);
-            ranges[2 * index + 1] = store.getLength(slot);
+            int slot = elements[position + index];
+            boolean isValid = slot >= 0 && slot < store.getSlotLimit();
+            ranges[2 * index] = isValid ? store.getOffset(slot) : 0;
+            ranges[2 * index + 1] = isValid ? store.getLength(slot) : 0;
         }
         int limit = Math.min(maxLength, (MAX_LINE_COUNT - 1) * lineLength);
         int count = 0;

@@ -47,6 +47,18 @@ final class LocalPrunerTest {
     }
 
     @Test
+    void cloudThatWidensPastItsSafeRegionIsReviewed() {
+        loadFleet(40, -96);
+        long reviewCount = counters.getReviewCount();
+        double offset = 3_000 * METRE_DEGREES;
+
+        fleet.putRecord(0, createRecord(0, criteria[0], lats[0] - offset, lons[0], lats[0] + offset, lons[0]));
+        fleet.sealBatches();
+
+        assertThat(counters.getReviewCount()).isGreaterThan(reviewCount);
+    }
+
+    @Test
     void hoursThatRunDownRarelyCauseAReview() {
         loadFleet(40, -96);
         long reviewCount = counters.getReviewCount();

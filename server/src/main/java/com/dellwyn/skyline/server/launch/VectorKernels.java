@@ -14,8 +14,9 @@ final class VectorKernels {
     /** None may take or return a vector, which a call would box. */
     static final List<String> METHOD_NAMES = List.of(
             "candidate.SectorFloors::computeAreaNearness",
-            "candidate.SectorFloors::computeFloors",
             "candidate.SectorFloors::matchLower",
+            "candidate.SectorFloors::matchLowerLines",
+            "candidate.SectorFloors::raiseFloors",
             "candidate.SectorFloors::raiseValues",
             "candidate.StreamSet::measureGaps",
             "certificate.Certificate::classify",

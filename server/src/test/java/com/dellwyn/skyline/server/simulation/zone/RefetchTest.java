@@ -24,7 +24,7 @@ final class RefetchTest {
         simulation.runFor(Duration.ofSeconds(5));
         int steadyCutCount = countCutsOfEpochs(0);
 
-        int churningCutCount = countCutsOfEpochs(15);
+        int churningCutCount = countCutsOfEpochs(30);
 
         assertThat(cluster.nodes.stream()
                         .mapToDouble(
