@@ -24,8 +24,8 @@ import java.util.stream.Stream;
  */
 final class MessageCensus {
     private static final int PARTITION_COUNT = 40;
-    private static final Duration SETTLING_TIME = Duration.ofSeconds(20);
-    private static final int MEASURED_SECONDS = 10;
+    private static final Duration SETTLING_TIME = Duration.ofSeconds(12);
+    private static final int MEASURED_SECONDS = 5;
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;
@@ -40,6 +40,8 @@ final class MessageCensus {
     }
 
     public static void main(String[] arguments) {
+        // A real cluster of this size selects the long ticks by its view, which a simulated process does not consult.
+        System.setProperty("skyline.ticks", "long");
         var _ = SeedRunner.runSeed(
                 1, simulation -> new MessageCensus(simulation, Integer.parseInt(arguments[0])).countMessages());
         System.exit(0);

@@ -8,7 +8,6 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.cluster.Roles;
-import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
@@ -24,6 +23,9 @@ final class RowGrowthTest {
 
     /** The fleet takes 20% of this with one fix per truck, and over 60% with 32. */
     private static final long HEAP_BYTES = 2 << 20;
+
+    /** The candidates of a truck with one fix, and the reserve for queries. */
+    private static final int LEADER_BYTES_PER_TRUCK = 640 + 500;
 
     @Test
     void knownTrucksGrowOnlyAsFarAsTheSmallestHeapAllowsAndStayWritable() {
@@ -156,7 +158,7 @@ final class RowGrowthTest {
                     .count();
 
             long rowBytes = cluster.getNode(1).getRowBytes();
-            assertThat(rowBytes + RowLimits.computeLeaderBytes(rowBytes, (int) truckCount) / 2)
+            assertThat(rowBytes + LEADER_BYTES_PER_TRUCK * truckCount / 2)
                     .as("the rows and the candidates of a node that leads half of the trucks")
                     .isLessThanOrEqualTo(HEAP_BYTES * 6 / 10);
         });

@@ -61,7 +61,7 @@ final class ZoneActivity {
         int coreCount = load.getLagging() && report.getOverloaded()
                 ? 1
                 : Math.max(1, report.getMember().getCoreCount());
-        return Math.min(1, Math.max(load.getUtilization(), load.getUsedCores()) / coreCount);
+        return Math.max(load.getUtilization(), load.getUsedCores()) / coreCount;
     }
 
     /** Counts the queries that an evaluator serves or shadows. */
