@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.server.partition.feed.FeedQuota;
+import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.feed.FeedRepair;
 import com.dellwyn.skyline.server.partition.feed.FeedScrubber;
@@ -39,6 +41,7 @@ final class FeedMaintenance implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FeedMaintenance.class);
     private static final Duration FLUSH_INTERVAL = Duration.ofMillis(200);
     private static final Duration REPAIR_INTERVAL = Duration.ofMillis(200);
+    private static final Duration QUOTA_INTERVAL = Duration.ofSeconds(5);
     private static final long RETRY_DELAY_MS = 1_000;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAX_READ_TIMEOUT = Duration.ofSeconds(64);
@@ -89,8 +92,11 @@ final class FeedMaintenance implements AutoCloseable {
                 FLUSH_INTERVAL,
                 () -> partitions.forEach(hosted -> hosted.getFeed().flushEntries()));
         TaskGuard.repeatTask(repairer, REPAIR_INTERVAL, this::repairFeeds);
-        var scrubber = new FeedScrubber(
-                () -> partitions.stream().map(HostedPartition::getFeed).toList(), runtime::getMonotonicMs);
+        Supplier<List<ChangeFeed>> feeds =
+                () -> partitions.stream().map(HostedPartition::getFeed).toList();
+        var quota = new FeedQuota();
+        TaskGuard.repeatTask(writer, QUOTA_INTERVAL, () -> quota.enforceQuota(feeds.get()));
+        var scrubber = new FeedScrubber(feeds, runtime::getMonotonicMs);
         TaskGuard.repeatTask(repairer, REPAIR_INTERVAL, scrubber::verifyNextPages);
     }
 

@@ -51,7 +51,7 @@ public record TickSchedule(
     }
 
     public static final TickSchedule SHORT = new TickSchedule(
-            Tick.ofMillis(12.5, 0),
+            Tick.ofMillis(25, 0),
             Tick.ofMillis(25, 11),
             Tick.ofMillis(50, 30),
             null,
@@ -62,7 +62,7 @@ public record TickSchedule(
             1);
 
     public static final TickSchedule MEDIUM = new TickSchedule(
-            Tick.ofMillis(25, 0),
+            Tick.ofMillis(50, 0),
             Tick.ofMillis(50, 16),
             Tick.ofMillis(50, 45),
             null,

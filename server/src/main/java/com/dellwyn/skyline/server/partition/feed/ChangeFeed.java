@@ -475,20 +475,40 @@ public final class ChangeFeed {
         return Objects.requireNonNullElse(segments.higherKey(after), Long.MAX_VALUE);
     }
 
+    Path getDirectory() {
+        return directory;
+    }
+
+    /** Omits the files of an earlier process until they are indexed. */
+    synchronized long countStoredBytes() {
+        return segments.values().stream().mapToLong(FeedSegment::getByteCount).sum();
+    }
+
+    /** Returns the time since the last write to the oldest file, or -1 unless there is a newer one. */
+    synchronized long getOldestFileAgeNanos() {
+        return segments.size() > 1
+                ? nanoClock.getAsLong() - segments.firstEntry().getValue().getLastWriteNanos()
+                : -1;
+    }
+
+    /** Keeps the newest file. */
+    synchronized void expireOldestFile() {
+        if (segments.size() <= 1) {
+            return;
+        }
+        FeedSegment oldest = segments.pollFirstEntry().getValue();
+        try {
+            oldest.deleteFile();
+        } catch (IOException exception) {
+            LOG.warn("Cannot delete an expired file in {}", directory, exception);
+        }
+        // Entries in a gap that follows may be recent, so only the segment's own blocks count as expired.
+        expiredSequence = Math.min(oldest.getLastKnownSequence(), segments.firstKey());
+    }
+
     private void deleteExpiredSegments() {
-        while (segments.size() > 1) {
-            FeedSegment oldest = segments.firstEntry().getValue();
-            if (nanoClock.getAsLong() - oldest.getLastWriteNanos() < fileLifetime.toNanos()) {
-                return;
-            }
-            try {
-                oldest.deleteFile();
-            } catch (IOException exception) {
-                LOG.warn("Cannot delete an expired file in {}", directory, exception);
-            }
-            segments.pollFirstEntry();
-            // Entries in a gap that follows may be recent, so only the segment's own blocks count as expired.
-            expiredSequence = Math.min(oldest.getLastKnownSequence(), segments.firstKey());
+        while (getOldestFileAgeNanos() >= fileLifetime.toNanos()) {
+            expireOldestFile();
         }
     }
 

@@ -43,9 +43,14 @@ public record EntryHeader(long timeMs, Map<Integer, Long> dependencies) {
         }
     }
 
+    /** {@code offset} is that of a header or of a change. */
+    static boolean isPresent(ByteBuffer buffer, int offset) {
+        return buffer.getLong(offset) < 0;
+    }
+
     /** {@code buffer} has the rest of one block. */
     static EntryHeader readFrom(ByteBuffer buffer) {
-        if (!buffer.hasRemaining() || buffer.getLong(buffer.position()) >= 0) {
+        if (!buffer.hasRemaining() || !isPresent(buffer, buffer.position())) {
             return ABSENT;
         }
         long timeMs = ~buffer.getLong();

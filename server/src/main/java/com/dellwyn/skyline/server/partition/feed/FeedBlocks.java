@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition.feed;
 
+import com.dellwyn.skyline.server.partition.state.PackedFixes;
+import java.util.Arrays;
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.Truck;
@@ -20,6 +22,9 @@ import java.util.List;
  * CRC-32C of all that follows it (4), the sequence (8), the {@link EntryHeader}, then per change the version (8), the length of the record (the low 12
  * bits of 2 bytes, below the flags of {@link Rows}) and the {@link TruckRecord}. A block of format 1 is also one of this
  * format: it has no flags, and its record has no fixes for a removal.
+ *
+ * <p>If the header is present, each record's fixes are {@link PackedFixes}, its length does not count them, and the block ends
+ * with its <i>unpacked length</i> (4 bytes). That length limits pages, because it bounds the messages that clients get.
  */
 public final class FeedBlocks {
     private static final int CHECKSUM_OFFSET = 4;
@@ -28,14 +33,14 @@ public final class FeedBlocks {
     private static final int CHANGE_HEADER_BYTES = 10;
     private static final int LENGTH_BITS = 12;
 
-    /** One verified block. {@code changes} has its encoded changes. */
+    /** One verified block. {@code changes} has its encoded changes, and {@code byteCount} is its unpacked length. */
     public record Block(long sequence, EntryHeader header, int byteCount, ByteBuffer changes) {
         List<Change> decodeChanges(int partition) {
             List<Change> decoded = new ArrayList<>();
             ByteBuffer buffer = changes.slice().order(ByteOrder.LITTLE_ENDIAN);
             while (buffer.hasRemaining()) {
                 Change.Builder change =
-                        decodeChange(buffer).setSequence(sequence).setPartition(partition);
+                        decodeChange(buffer, header.isPresent()).setSequence(sequence).setPartition(partition);
                 decoded.add((header.isPresent() ? change.setCommittedAtMs(header.timeMs()) : change).build());
             }
             return decoded;
@@ -44,12 +49,16 @@ public final class FeedBlocks {
 
     private FeedBlocks() {}
 
+    /** Returns the unpacked length, which is at least the stored one. */
     static int computeLength(ChangeFeed.Entry entry) {
         int length = HEADER_BYTES + entry.header().computeLength();
         for (byte[] row : entry.rows()) {
             length += CHANGE_HEADER_BYTES + TruckRecord.getByteCount(row);
         }
-        return length;
+        return length
+                + (entry.header().isPresent()
+                        ? Integer.BYTES + PackedFixes.MAX_OVERHEAD_BYTES * entry.rows().size()
+                        : 0);
     }
 
     /** Returns the blocks of {@code entries}, at position 0. */
@@ -85,10 +94,17 @@ public final class FeedBlocks {
         buffer.putInt(0).putInt(0).putLong(entry.sequence());
         entry.header().writeTo(buffer);
         for (byte[] row : entry.rows()) {
-            int byteCount = TruckRecord.getByteCount(row);
+            int packedCount = entry.header().isPresent() ? TruckRecord.getFixCount(row) : 0;
+            int byteCount = TruckRecord.getByteCount(row) - packedCount * Rows.FIX_BYTES;
             buffer.putLong(Rows.getVersion(row))
                     .putShort((short) (Rows.getFlags(row) << LENGTH_BITS | byteCount))
                     .put(row, 0, byteCount);
+            if (packedCount > 0) {
+                PackedFixes.packFixes(row, byteCount, packedCount, buffer);
+            }
+        }
+        if (entry.header().isPresent()) {
+            buffer.putInt(computeLength(entry));
         }
         int length = buffer.position() - start;
         buffer.putInt(start, length).putInt(start + CHECKSUM_OFFSET, computeChecksum(buffer, start, length));
@@ -102,6 +118,12 @@ public final class FeedBlocks {
                 && length <= remaining
                 && buffer.getInt(offset + CHECKSUM_OFFSET) == computeChecksum(buffer, offset, length);
         return isValid ? length : 0;
+    }
+
+    static int getUnpackedLength(ByteBuffer buffer, int offset) {
+        int length = buffer.getInt(offset);
+        boolean hasHeader = length > HEADER_BYTES && EntryHeader.isPresent(buffer, offset + HEADER_BYTES);
+        return hasHeader ? buffer.getInt(offset + length - Integer.BYTES) : length;
     }
 
     static long getSequence(ByteBuffer buffer, int offset) {
@@ -120,7 +142,9 @@ public final class FeedBlocks {
             int length = buffer.getInt(offset);
             ByteBuffer content =
                     buffer.slice(offset + HEADER_BYTES, length - HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-            blocks.add(new Block(getSequence(buffer, offset), EntryHeader.readFrom(content), length, content));
+            EntryHeader header = EntryHeader.readFrom(content);
+            content.limit(content.limit() - (header.isPresent() ? Integer.BYTES : 0));
+            blocks.add(new Block(getSequence(buffer, offset), header, getUnpackedLength(buffer, offset), content));
         }
         return blocks;
     }
@@ -131,12 +155,17 @@ public final class FeedBlocks {
         return response.build();
     }
 
-    private static Change.Builder decodeChange(ByteBuffer buffer) {
+    private static Change.Builder decodeChange(ByteBuffer buffer, boolean isPacked) {
         Change.Builder change = Change.newBuilder().setVersion(buffer.getLong());
         int flagsAndLength = buffer.getChar();
         int flags = flagsAndLength >>> LENGTH_BITS;
         byte[] record = new byte[flagsAndLength & ((1 << LENGTH_BITS) - 1)];
         buffer.get(record);
+        if (isPacked && TruckRecord.getFixCount(record) > 0) {
+            int fixOffset = record.length;
+            record = Arrays.copyOf(record, TruckRecord.getByteCount(record));
+            PackedFixes.unpackFixes(buffer, record, fixOffset);
+        }
         if ((flags & Rows.ABSENT_FLAG) != 0 || TruckRecord.getFixCount(record) == 0) {
             return change.setTruckId(TruckRecord.getId(record));
         }

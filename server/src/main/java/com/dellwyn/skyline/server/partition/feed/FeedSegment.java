@@ -114,7 +114,7 @@ final class FeedSegment {
 
     /**
      * Returns a page of the blocks in (after, limit], or null if this segment does not have the first of them. Only a single
-     * block can exceed {@code maxByteCount}.
+     * block can exceed {@code maxByteCount}, which counts unpacked lengths.
      */
     @Nullable
     FeedPage readPage(long after, long limit, int maxByteCount) throws IOException {
@@ -134,6 +134,7 @@ final class FeedSegment {
         ByteBuffer buffer = readBytes(fileOffset, offsets.getInt(endRun) - fileOffset);
         int start = 0;
         int end = 0;
+        int unpackedByteCount = 0;
         long through = after;
         while (end < buffer.limit()) {
             int length = FeedBlocks.verifyBlock(buffer, end);
@@ -142,7 +143,8 @@ final class FeedSegment {
                         "block at offset %d of %s is corrupt".formatted(fileOffset + end, file), null);
             }
             long sequence = FeedBlocks.getSequence(buffer, end);
-            if (sequence > limit || (end > start && end + length - start > maxByteCount)) {
+            unpackedByteCount += sequence > after ? FeedBlocks.getUnpackedLength(buffer, end) : 0;
+            if (sequence > limit || (end > start && unpackedByteCount > maxByteCount)) {
                 break;
             }
             end += length;

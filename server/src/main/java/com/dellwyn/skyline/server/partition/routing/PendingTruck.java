@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.routing;
 
+import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
@@ -111,7 +112,7 @@ final class PendingTruck {
     /** Returns the owner for a truck that the directory lacks: the region of its position, or else the directory. */
     private int selectFirstOwner(ClusterView view) {
         for (FieldUpdate update : updates.subList(finishedCount, updates.size())) {
-            if (!update.getFixes().isEmpty()) {
+            if (UpdateRules.getFixCount(update) > 0) {
                 return view.findRegion(UpdateValidator.getPosition(update));
             }
         }

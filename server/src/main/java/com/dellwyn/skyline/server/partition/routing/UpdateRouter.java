@@ -263,7 +263,7 @@ public final class UpdateRouter implements AutoCloseable {
         FieldUpdate update = truck.getNextUpdate();
         if (owner != OwnerCache.UNKNOWN) {
             routeToOwner(truck, owner, null);
-        } else if (update.getFixes().isEmpty() || UpdateRules.isComplete(update)) {
+        } else if (UpdateRules.getFixCount(update) == 0 || UpdateRules.isComplete(update)) {
             routeToDirectory(truck);
         } else {
             routeToOwner(truck, views.get().findRegion(UpdateValidator.getPosition(update)), null);

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.routing;
 
+import com.dellwyn.skyline.server.partition.state.PackedFixes;
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.TruckHold;
 import com.dellwyn.skyline.api.TruckRow;
@@ -59,13 +60,14 @@ public final class UpdateValidator {
         return errorsByIndex;
     }
 
-    /** Returns the update at {@code index}, with its id if it has an {@code update_number}. */
+    /** Returns the update at {@code index}, with packed fixes, and with its id if it has an {@code update_number}. */
     static FieldUpdate validateUpdate(UpdateRequest request, int index) {
         Update update = request.getUpdates(index);
-        FieldUpdate stored = validateUpdate(update);
-        return update.hasUpdateNumber()
-                ? stored.toBuilder().setId(validateUpdateId(request, update)).build()
-                : stored;
+        FieldUpdate.Builder stored = convertUpdate(update);
+        if (update.getFixesCount() > 0) {
+            stored.setPackedFixes(PackedFixes.packFixes(stored.getFixes())).clearFixes();
+        }
+        return (update.hasUpdateNumber() ? stored.setId(validateUpdateId(request, update)) : stored).build();
     }
 
     static ByteString validateId(String truckId) {
@@ -86,6 +88,10 @@ public final class UpdateValidator {
     }
 
     public static FieldUpdate validateUpdate(Update update) {
+        return convertUpdate(update).build();
+    }
+
+    private static FieldUpdate.Builder convertUpdate(Update update) {
         boolean hasField = update.hasPricePerMile()
                 || update.hasRating()
                 || update.hasHoursLeft()
@@ -151,7 +157,7 @@ public final class UpdateValidator {
         if (update.hasFieldTimesMs()) {
             stored.setTimes(validateFieldTimes(update, UpdateRules.getFieldMask(stored.build())));
         }
-        return stored.build();
+        return stored;
     }
 
     /** Returns {@code row} as an update. The caller adds the {@code restore_id} and the time of the backup. */
@@ -208,7 +214,9 @@ public final class UpdateValidator {
 
     /** Returns the position of the first fix of {@code update}, which decides a truck's region. */
     static FacePoint getPosition(FieldUpdate update) {
-        ByteBuffer fixes = update.getFixes().asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        // Both forms start with it.
+        ByteString encoded = update.getFixes().isEmpty() ? update.getPackedFixes() : update.getFixes();
+        ByteBuffer fixes = encoded.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
         return FacePoint.fromE7(fixes.getInt(), fixes.getInt());
     }
 

@@ -77,6 +77,9 @@ public final class Formats {
             checkRange("truck_id length", operation.getTruckId().size(), minIdLength, TruckIds.MAX_BYTE_COUNT);
             for (FieldUpdate update : operation.getUpdatesList()) {
                 checkRange("time_ms", update.getTimeMs(), 0, Rows.MAX_TIME_MS);
+                if (!update.getPackedFixes().isEmpty()) {
+                    PackedFixes.checkFixes(update.getPackedFixes());
+                }
                 if (update.hasTimes()) {
                     checkTimes(update.getTimes(), UpdateRules.getFieldMask(update));
                 }

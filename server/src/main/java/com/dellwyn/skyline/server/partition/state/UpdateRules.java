@@ -23,7 +23,7 @@ public final class UpdateRules {
         return (update.hasPrice() ? Field.PRICE_PER_MILE.bit : 0)
                 | (update.hasRating() ? Field.RATING.bit : 0)
                 | (update.hasHours() ? Field.HOURS_LEFT.bit : 0)
-                | (update.getFixes().isEmpty() ? 0 : Field.FIXES.bit)
+                | (getFixCount(update) == 0 ? 0 : Field.FIXES.bit)
                 | (update.hasEquipment() ? Field.EQUIPMENT.bit : 0)
                 | (update.hasAvailable() ? Field.AVAILABLE.bit : 0)
                 | (update.hasCarrierId() ? Field.CARRIER_ID.bit : 0)
@@ -183,7 +183,7 @@ public final class UpdateRules {
         FieldUpdate equipment = Field.EQUIPMENT.isIn(newerMask) ? update : cleared;
         long criteria = TruckRecord.getCriteria(row);
         int fixCount = Field.FIXES.isIn(changedMask)
-                ? position.getFixes().size() / Rows.FIX_BYTES
+                ? getFixCount(position)
                 : TruckRecord.getFixCount(row);
         boolean changesLabels = (changedMask & Field.LABEL_MASK) != 0;
         byte[] next = Rows.allocateSuccessor(
@@ -197,7 +197,11 @@ public final class UpdateRules {
                 fixCount);
         int fixOffset = TruckRecord.getFixOffset(next, 0);
         if (Field.FIXES.isIn(changedMask)) {
-            position.getFixes().copyTo(next, fixOffset);
+            if (position.getPackedFixes().isEmpty()) {
+                position.getFixes().copyTo(next, fixOffset);
+            } else {
+                PackedFixes.unpackFixes(position.getPackedFixes(), next, fixOffset);
+            }
             Rows.setFlag(next, Rows.EXPIRED_FLAG, position.getExpired());
         } else {
             System.arraycopy(row, TruckRecord.getFixOffset(row, 0), next, fixOffset, fixCount * Rows.FIX_BYTES);
@@ -212,6 +216,12 @@ public final class UpdateRules {
         return changesLabels
                 ? RowExtensions.reserveLabelTimes(next, (Rows.getFieldMask(next) & Field.LABEL_MASK) != 0)
                 : next;
+    }
+
+    public static int getFixCount(FieldUpdate update) {
+        return update.getPackedFixes().isEmpty()
+                ? update.getFixes().size() / Rows.FIX_BYTES
+                : PackedFixes.getFixCount(update.getPackedFixes());
     }
 
     private static TruckLabels mergeLabels(byte[] row, FieldUpdate update, int newerMask, int droppedMask) {

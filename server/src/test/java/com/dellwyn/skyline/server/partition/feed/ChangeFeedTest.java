@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.feed;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -72,6 +73,47 @@ class ChangeFeedTest {
     @BeforeEach
     void openFeed() throws IOException {
         feed = openFeed("first");
+    }
+
+    @Test
+    void quotaExpiresTheOldestFilesOfAllFeedsButNotTheirNewest() throws IOException {
+        ChangeFeed other = openFeed("second");
+        for (long after = 0; after < 30; after += 10) {
+            for (ChangeFeed current : List.of(feed, other)) {
+                addEntries(current, after, after + 10);
+                clockNanos.addAndGet(Duration.ofSeconds(61).toNanos());
+            }
+        }
+        long fileByteCount = feed.countStoredBytes() / 3;
+
+        new FeedQuota().enforceQuota(List.of(other, feed), 5 * fileByteCount);
+        assertThat(feed.readPage(0, 30).getCoverage()).isEqualTo(FeedPage.Coverage.EXPIRED);
+        assertThat(readSequences(feed, 10, 30)).isEqualTo(listSequences(10, 30));
+        assertThat(readSequences(other, 0, 30)).isEqualTo(listSequences(0, 30));
+
+        new FeedQuota().enforceQuota(List.of(other, feed), 0);
+        assertThat(other.countStoredBytes()).isEqualTo(fileByteCount);
+        assertThat(readSequences(other, 20, 30)).isEqualTo(listSequences(20, 30));
+    }
+
+    @Test
+    void pageOfPackedChangesIsLimitedByTheirUnpackedLength() throws IOException {
+        byte[] row = Arrays.copyOf(
+                TruckRecord.allocate(new byte[] {'T'}, new byte[0], 0, 0, TruckRecord.MAX_FIX_COUNT), 700);
+        for (int fix = 0; fix < TruckRecord.MAX_FIX_COUNT; fix++) {
+            TruckRecord.setFix(row, fix, fix, 7, 1);
+        }
+        for (long sequence = 1; sequence <= 100; sequence++) {
+            feed.addEntry(new ChangeFeed.Entry(
+                    sequence - 1, sequence, Collections.nCopies(100, row), new EntryHeader(1, Map.of())));
+        }
+        feed.syncEntries();
+
+        List<Change> changes = FeedBlocks.decodePage(feed.readPage(0, 100), 0).getChangesList();
+
+        assertThat(disk.writtenByteCount).isLessThan(10_000L * TruckRecord.getByteCount(row) / 4);
+        assertThat(changes).hasSize(900);
+        assertThat(changes.getLast().getTruck().getFixes(31).getLat()).isEqualTo(31e-7);
     }
 
     @Test
