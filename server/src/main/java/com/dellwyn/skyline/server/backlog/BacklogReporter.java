@@ -27,10 +27,13 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     /** During a backlog, this many timers per interval measure for how long the process is suspended. */
     private static final int STALL_PROBE_COUNT = 5;
 
-    /** Half of the backlog at which writers wait. A node that keeps up with less need not give up its redundancy. */
-    private static final long MIN_OVERLOAD_AGE_MS = 450;
-
     private static final long OVERLOAD_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A shorter backlog delays no writer, and is no reason to give up redundancy. */
+    private static final int MIN_OVERLOAD_AGE_MS = 600;
+
+    /** Control removes the redundant evaluators of an overloaded node within this time. */
+    private static final long SHEDDING_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
     /** The backlogs of a failover must not limit updates. */
     private static final long FAILOVER_DURATION_NS = TimeUnit.SECONDS.toNanos(10);
@@ -48,6 +51,7 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     private BacklogReport lastReport = BacklogReport.getDefaultInstance();
     private final CpuMonitor cpu;
     private long lastReportNs;
+    private long overloadStartNs;
     private long failoverEndNs;
 
     private volatile long overloadEndNs;
@@ -147,7 +151,11 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
         if (cpu.getState() != CpuState.CPU_FREE
                 && Stream.concat(zones.stream(), partitions.stream())
                         .anyMatch(backlog -> backlog.getAgeMs() >= MIN_OVERLOAD_AGE_MS)) {
+            overloadStartNs = isOverloaded() ? overloadStartNs : lastReportNs;
             overloadEndNs = lastReportNs + OVERLOAD_DURATION_NS;
+        }
+        if (isOverloaded() && lastReportNs - overloadStartNs >= SHEDDING_DURATION_NS) {
+            report = report.toBuilder().setSheddingFailed(true).build();
         }
         return isFailingOver() ? clearBacklogs(report) : report;
     }

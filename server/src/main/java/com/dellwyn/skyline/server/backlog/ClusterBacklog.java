@@ -23,7 +23,13 @@ import java.util.function.Predicate;
 public record ClusterBacklog(Map<Integer, Long> agesNs, Set<Integer> overloadedPartitions) {
     public static final ClusterBacklog NONE = new ClusterBacklog(Map.of(), Set.of());
 
-    private record Engine(Backlog backlog, boolean isSaturated) {}
+    private record Engine(Backlog backlog, boolean isSaturated, boolean hasSheddingFailed) {
+        /** One of two evaluators can be removed, which must precede a delay of writers. */
+        Engine selectFaster(Engine other) {
+            Engine faster = backlog.getAgeMs() <= other.backlog.getAgeMs() ? this : other;
+            return new Engine(faster.backlog, faster.isSaturated && faster.hasSheddingFailed, faster.hasSheddingFailed);
+        }
+    }
 
     /** Returns {@link #NONE} if no zone has a client, because then no answer can be late. */
     public static ClusterBacklog mergeReports(Collection<BacklogReport> reports) {
@@ -61,9 +67,8 @@ public record ClusterBacklog(Map<Integer, Long> agesNs, Set<Integer> overloadedP
             for (Backlog backlog : backlogs.apply(host)) {
                 fastestEngines.merge(
                         backlog.getEngineName(),
-                        new Engine(backlog, isSaturated),
-                        (first, second) ->
-                                first.backlog().getAgeMs() <= second.backlog().getAgeMs() ? first : second);
+                        new Engine(backlog, isSaturated, host.getSheddingFailed()),
+                        Engine::selectFaster);
             }
         }
         Map<Integer, Long> agesNs = new TreeMap<>();

@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.partition;
 
-import com.dellwyn.skyline.server.partition.feed.FeedQuota;
-import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
+import com.dellwyn.skyline.server.partition.feed.FeedQuota;
 import com.dellwyn.skyline.server.partition.feed.FeedRepair;
 import com.dellwyn.skyline.server.partition.feed.FeedScrubber;
 import com.dellwyn.skyline.server.partition.routing.Peers;

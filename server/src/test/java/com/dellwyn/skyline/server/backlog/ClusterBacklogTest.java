@@ -37,9 +37,22 @@ final class ClusterBacklogTest {
     void onlyTheFasterEvaluatorCounts() {
         BacklogReport late = createReport(CPU_BUSY, "a", 2_000);
 
-        assertThat(findOverloaded(late, createReport(CPU_BUSY, "a", 0))).isEmpty();
-        assertThat(findOverloaded(late, createReport(CPU_FREE, "a", 1_000))).isEmpty();
-        assertThat(findOverloaded(late, createReport(CPU_BUSY, "a", 1_000))).containsExactly(7);
+        for (BacklogReport faster : List.of(createReport(CPU_BUSY, "a", 0), createReport(CPU_FREE, "a", 1_000))) {
+            assertThat(findOverloaded(
+                            late, faster.toBuilder().setSheddingFailed(true).build()))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void zoneWithTwoEvaluatorsIsOverloadedOnlyAfterSheddingHasFailed() {
+        BacklogReport slower = createReport(CPU_BUSY, "a", 2_000);
+        BacklogReport faster = createReport(CPU_BUSY, "a", 1_000);
+
+        assertThat(findOverloaded(slower, faster)).isEmpty();
+        assertThat(findOverloaded(
+                        slower, faster.toBuilder().setSheddingFailed(true).build()))
+                .containsExactly(7);
     }
 
     @Test

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
@@ -44,6 +45,7 @@ public final class TestUpdates {
                     case "isLinkDue", "isGrowing" -> false;
                     case "checkPartitionKnown" -> null;
                     case "getNodeCount" -> 3;
+                    case "getActiveVersion" -> Formats.VERSION;
                     case "getClusterId" -> "test-cluster";
                     case "getReplicaNodeIds" -> placement.get((int) arguments[0]);
                     case "findRegion" -> {

@@ -121,7 +121,7 @@ final class RestoreTest {
                     CompletableFuture<Void> start = new CompletableFuture<>();
                     var begin = start.thenCompose(
                             _ -> target.cluster.getNode(2).getFleet().restoreFleet(requests.getFirst()));
-                    simulation.schedule(simulation.getRandom().nextLong(60_000_000), () -> start.complete(null));
+                    simulation.schedule(simulation.getRandom().nextLong(150_000_000), () -> start.complete(null));
                     simulation.runFor(Duration.ofMillis(30));
                     boolean isApplied = target.applyUpdate(createTruck("live")).getApplied();
                     Status.Code code = target.awaitStatus(begin).getCode();

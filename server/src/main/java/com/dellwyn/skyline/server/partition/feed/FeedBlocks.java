@@ -1,11 +1,10 @@
 package com.dellwyn.skyline.server.partition.feed;
 
-import com.dellwyn.skyline.server.partition.state.PackedFixes;
-import java.util.Arrays;
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.server.partition.state.PackedFixes;
 import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
@@ -15,6 +14,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -39,8 +39,9 @@ public final class FeedBlocks {
             List<Change> decoded = new ArrayList<>();
             ByteBuffer buffer = changes.slice().order(ByteOrder.LITTLE_ENDIAN);
             while (buffer.hasRemaining()) {
-                Change.Builder change =
-                        decodeChange(buffer, header.isPresent()).setSequence(sequence).setPartition(partition);
+                Change.Builder change = decodeChange(buffer, header.isPresent())
+                        .setSequence(sequence)
+                        .setPartition(partition);
                 decoded.add((header.isPresent() ? change.setCommittedAtMs(header.timeMs()) : change).build());
             }
             return decoded;
@@ -57,7 +58,8 @@ public final class FeedBlocks {
         }
         return length
                 + (entry.header().isPresent()
-                        ? Integer.BYTES + PackedFixes.MAX_OVERHEAD_BYTES * entry.rows().size()
+                        ? Integer.BYTES
+                                + PackedFixes.MAX_OVERHEAD_BYTES * entry.rows().size()
                         : 0);
     }
 

@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.partition.routing;
 
-import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.partition.routing;
 
-import com.dellwyn.skyline.server.partition.state.PackedFixes;
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.TruckHold;
 import com.dellwyn.skyline.api.TruckRow;
@@ -13,6 +12,7 @@ import com.dellwyn.skyline.server.model.Quantity;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.state.Field;
 import com.dellwyn.skyline.server.partition.state.Formats;
+import com.dellwyn.skyline.server.partition.state.PackedFixes;
 import com.dellwyn.skyline.server.partition.state.RowExtensions;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;

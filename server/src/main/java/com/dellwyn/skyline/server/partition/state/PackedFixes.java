@@ -30,8 +30,8 @@ public final class PackedFixes {
 
     /** {@code fixes} has 1 to 32 fixes in the layout of a record. */
     public static ByteString packFixes(ByteString fixes) {
-        ByteBuffer packed = allocateBuffer(fixes.size() + MAX_OVERHEAD_BYTES);
-        packFixes(fixes.toByteArray(), 0, fixes.size() / Rows.FIX_BYTES, packed);
+        ByteBuffer packed = ByteBuffer.allocate(fixes.size() + MAX_OVERHEAD_BYTES);
+        packFixes(fixes.toByteArray(), 0, fixes.size() / Rows.FIX_BYTES, packed.order(ByteOrder.LITTLE_ENDIAN));
         return UnsafeByteOperations.unsafeWrap(packed.array(), 0, packed.position());
     }
 
@@ -51,7 +51,8 @@ public final class PackedFixes {
             weightWidth = Math.max(weightWidth, computeWeightWidth(fixes.getDouble(fix + WEIGHT_OFFSET)));
         }
         int offsetWidth = (Integer.SIZE - Integer.numberOfLeadingZeros(magnitudes)) / Byte.SIZE + 1;
-        output.putInt(firstLat).putInt(firstLon).put((byte) count).put((byte) (weightWidth << WIDTH_BITS | offsetWidth));
+        output.putInt(firstLat).putInt(firstLon).put((byte) count).put((byte)
+                (weightWidth << WIDTH_BITS | offsetWidth));
         for (int fix = offset + Rows.FIX_BYTES; fix < endOffset; fix += Rows.FIX_BYTES) {
             putSigned(output, fixes.getInt(fix) - firstLat, offsetWidth);
             putSigned(output, fixes.getInt(fix + Integer.BYTES) - firstLon, offsetWidth);
@@ -113,10 +114,6 @@ public final class PackedFixes {
                         default -> input.getDouble();
                     });
         }
-    }
-
-    private static ByteBuffer allocateBuffer(int byteCount) {
-        return ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     private static int computeWeightWidth(double weight) {

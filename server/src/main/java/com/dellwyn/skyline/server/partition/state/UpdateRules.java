@@ -182,9 +182,7 @@ public final class UpdateRules {
         FieldUpdate position = Field.FIXES.isIn(newerMask) ? update : cleared;
         FieldUpdate equipment = Field.EQUIPMENT.isIn(newerMask) ? update : cleared;
         long criteria = TruckRecord.getCriteria(row);
-        int fixCount = Field.FIXES.isIn(changedMask)
-                ? getFixCount(position)
-                : TruckRecord.getFixCount(row);
+        int fixCount = Field.FIXES.isIn(changedMask) ? getFixCount(position) : TruckRecord.getFixCount(row);
         boolean changesLabels = (changedMask & Field.LABEL_MASK) != 0;
         byte[] next = Rows.allocateSuccessor(
                 changesLabels ? RowExtensions.reserveLabelTimes(row, true) : row,
