@@ -30,3 +30,42 @@ Loading the 2,000,000 trucks took 11.4 to 14.9 s. The process used 3.2 cores, Ra
 
 These figures predate screening. With it, and handoff batches of 500, `bench --workload independent --scale 0.1` gave an acknowledgement p50 / p99 of 56 / 126 ms in one run at a load average of 93. The 76 to 78 ms before it were measured with `anticorrelated`.
 With handoff batches of 1% as well, `anticorrelated` at scale 0.1 gave 52 / 71 ms in one run of 20 s at a load average of 69, against 76 / 115 ms before both changes.
+
+## Owners without redirects
+
+A gateway learned an owner only by updating that truck. With 2,000,000 trucks and 20,000 updates/s per gateway, 7% of the updates were redirected, and 17% at four times that scale.
+So nearly every request missed a proposal and took a second round. The cache also had 4,194,304 entries in sets of four, for 5,000,000 trucks.
+
+| option | verdict |
+| --- | --- |
+| Read the local replicas' rows | Gained 27 ms at p99 in a prototype, but a gateway of its own has no replica. |
+| Writers choose a gateway by the truck's id | Makes each cache smaller, but no warmer, and needs every client's help. |
+| A subscription of its own to each partition | Another stream, with its own failover and flow control. |
+| **Hints on the replies to batches** (`OwnerHints`) | Chosen. Each operation earns 32 hints of 8 bytes: one pass over the partition's rows, and then arrivals. A gateway without writers gets none. |
+
+A hash of 32 bits, which the row table already has, was too short: 0.1% of 5,000,000 trucks would collide, which is one redirect in every large request. The cache now stores 48 bits and grows.
+
+With redirects gone, the send tick between two proposals served nothing, so gateways send once per proposal.
+
+| run | redirected updates |
+| --- | --- |
+| `anticorrelated` at scale 1.0, before (the design study) | 7% |
+| the same with `long-burst`, at 103,000 updates/s, 35 s after the load began | 0.007% |
+
+The gain in the acknowledgement's latency was not measured by itself: every run that had the CPUs to itself also had other changes.
+
+## The write path after that
+
+The last run above, on 32 shared vCPUs that were saturated. Cores are by thread, and shares by the profiler.
+
+| work | cores | largest parts |
+| --- | --- | --- |
+| Raft threads | 0.71 | executing updates 42%, parsing entries 12%, the handoff planner's scan 9%, screening 5% |
+| update requests on the gateways' event loops | about 0.3 | parsing 0.09 |
+| routers, and the virtual threads that finish requests | 0.15, 0.14 | |
+| proposals, log, feed, snapshots | 0.06, 0.05, 0.07, 0.04 | |
+| all peer transport, with candidates and answers | 0.57 | 200 of 7,600 messages a second are batches and replies |
+
+That is about 2.1 cores at 103,000 updates/s. **A flat encoding was not built.** All parsing and serializing of the internal form is about 0.15 of those cores, and it would add a second entry format to every reader.
+
+**Not built either: partial responses.** A request still waits for its slowest partition. Failing its stragglers early would make a retry report `applied: false` for an update that applied. It needs a streaming call.
