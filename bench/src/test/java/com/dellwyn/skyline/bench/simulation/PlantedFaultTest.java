@@ -68,6 +68,12 @@ class PlantedFaultTest {
         unwatched proof ; zone/PartProver ; Math.max(unlistedSquaredChord, nearestDominated) ; Watch.NONE
         bound reused for a lower threshold ; zone/ProofEvaluator ; total < parameters.getCutoff() ; true
         large negligible share ; zone/PartProver ; NEGLIGIBLE_SHARE = 1e-13 ; NEGLIGIBLE_SHARE = 1e-4
+        unmarked proof of a block ; zone/BlockProver ; fleet.getCertificates().markProof(part, copy, listIndex) ; copy.hashCode()
+        unmarked proof of one pickup ; zone/PartProver ; bound < previousBound ; false
+        lost witness that is no proof ; certificate/TileBlock ; margin < Curve.OVERLAP_MARGIN ? (int) mask : 0 ; 0
+        rebuilt certificate missing from a reverse list ; certificate/Recertifier ; rivalSlots.size(), rivalSlot) >= 0 ; 0, rivalSlot) >= 0
+        watch bound without the rival's radius ; certificate/WatchBounds ; rival.radius()) * rival.radius() ; rival.radius()) * 0
+        corner disc without the rival's radius ; certificate/CornerDiscs ; radii[index] + rival.radius() ; radii[index]
         proofs assumed after a new build ; zone/AnswerTracker ; events == null || events.isRebuilt() ? null : events ; events
         """)
     void evaluatorSimulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)

@@ -13,7 +13,6 @@ import com.dellwyn.skyline.engine.storage.BlockStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +64,7 @@ public final class Certificate {
     private static final float[] NO_DATA = {};
 
     final Frame frame = new Frame();
+    private final float[] scores = new float[FLOATS.length()];
     private float[] data = new float[HEADER_SIZE + TRAILER_SIZE];
 
     /** The offset of the block in data, which is 0 in a copy. */
@@ -206,10 +206,10 @@ public final class Certificate {
     }
 
     /**
-     * Sets {@code keys} to the rivals that may dominate a fix for {@code pickup}, without the indices in {@code isSkipped}. Those that
+     * Sets {@code keys} to the rivals that may dominate a fix for {@code pickup}, without the bits of {@code skippedMask} among the first 64. Those that
      * probably dominate most come first; see {@link #getListIndex}. Returns false if one is a witness.
      */
-    public boolean rankRivals(Direction pickup, BitSet isSkipped, LongArrayList keys) {
+    public boolean rankRivals(Direction pickup, long skippedMask, LongArrayList keys) {
         float dx = (float) (pickup.x() - frame.centreX);
         float dy = (float) (pickup.y() - frame.centreY);
         float dz = (float) (pickup.z() - frame.centreZ);
@@ -219,15 +219,26 @@ public final class Certificate {
         float sine = (float) Math.sqrt(pickupX * pickupX + pickupY * pickupY) + 1e-12f;
         keys.clear();
         boolean hasWitness = false;
-        for (int index = isSkipped.nextClearBit(0); index < rivalCount; index = isSkipped.nextClearBit(index + 1)) {
-            int offset = start + HEADER_SIZE + index;
-            float side = data[offset] * pickupX + data[offset + capacity] * pickupY - pickupZ;
-            float margin = data[offset + 2 * capacity];
-            float tolerance = Math.abs(margin) * sine;
-            if (side >= -tolerance) {
-                hasWitness |= margin > 0 && side > tolerance;
-                float cost = Math.max(0, 2 - side / tolerance - (isProof(index) ? PROOF_BONUS : 0));
-                keys.add((long) Float.floatToRawIntBits(cost) << Integer.SIZE | index);
+        for (int first = 0; first < rivalCount; first += FLOATS.length()) {
+            int offset = start + HEADER_SIZE + first;
+            FloatVector side = FloatVector.fromArray(FLOATS, data, offset)
+                    .mul(pickupX)
+                    .add(FloatVector.fromArray(FLOATS, data, offset + capacity).mul(pickupY))
+                    .sub(pickupZ);
+            FloatVector margin = FloatVector.fromArray(FLOATS, data, offset + 2 * capacity);
+            FloatVector tolerance = margin.abs().mul(sine);
+            long lanes = maskLanes(rivalCount - first) & ~(first < Long.SIZE ? skippedMask >>> first : 0);
+            hasWitness |= (tolerance
+                                    .lt(side)
+                                    .and(margin.compare(VectorOperators.GT, 0))
+                                    .toLong()
+                            & lanes)
+                    != 0;
+            side.div(tolerance).intoArray(scores, 0);
+            for (lanes &= side.compare(VectorOperators.GE, tolerance.neg()).toLong(); lanes != 0; lanes &= lanes - 1) {
+                int lane = Long.numberOfTrailingZeros(lanes);
+                float cost = 2 - scores[lane] - (isProof(first + lane) ? PROOF_BONUS : 0);
+                keys.add((long) Float.floatToRawIntBits(cost) << Integer.SIZE | (first + lane));
             }
         }
         Arrays.sort(keys.elements(), 0, keys.size());

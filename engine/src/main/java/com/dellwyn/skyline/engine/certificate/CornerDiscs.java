@@ -4,7 +4,6 @@ import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The discs around the corners of a zone that end just behind one truck. A bisector is decided at the corners, so a rival that meets none
@@ -45,8 +44,10 @@ final class CornerDiscs {
 
     /** Returns the discs, whose radii are chords. */
     List<Ball> listDiscs() {
-        return IntStream.range(0, Area.CORNER_COUNT)
-                .mapToObj(index -> corners[index].withRadius(radii[index]))
-                .toList();
+        return List.of(createDisc(0), createDisc(1), createDisc(2), createDisc(3));
+    }
+
+    private Ball createDisc(int index) {
+        return corners[index].withRadius(radii[index]);
     }
 }

@@ -59,13 +59,18 @@ final class BlockProver {
         int openLanes = equalCount == 0 ? lanes : lanes & ~probability.addRivals(truck, equalCount, lanes);
         isApplied.clear();
         splitOwners.clear();
+        long appliedMask = 0;
         for (int appliedCount = 0; openLanes != 0 && appliedCount < copy.getRivalCount(); ) {
             int lane = Integer.numberOfTrailingZeros(openLanes);
             // The lane is not pruned. If this other rounding finds a witness, that is among the ranked rivals.
-            var _ = copy.rankRivals(pickups.queries[lane].getDirection(), isApplied, rankedRivals);
+            var _ = copy.rankRivals(pickups.queries[lane].getDirection(), appliedMask, rankedRivals);
             for (int rank = 0; rank < rankedRivals.size() && (openLanes & 1 << lane) != 0; rank++) {
                 int listIndex = Certificate.getListIndex(rankedRivals.getLong(rank));
+                if (isApplied.get(listIndex)) {
+                    continue;
+                }
                 isApplied.set(listIndex);
+                appliedMask |= listIndex < Long.SIZE ? 1L << listIndex : 0;
                 appliedCount++;
                 fleet.getCertificates().markProof(part, copy, listIndex);
                 int rival = copy.getRivalSlot(listIndex);

@@ -199,10 +199,13 @@ final class TileTree {
         }
     }
 
-    /** Uses as few tiles as keep the blocks of single pickups full, but all lanes of a block above those. */
+    /** Uses as few tiles as keep the blocks below them full. */
     private void fillBlock(int block, int from, int to) {
-        int count = to - from;
-        addTiles(block, from, to, count <= WIDTH ? count : Math.min(WIDTH, Math.ceilDiv(count, WIDTH)));
+        int tileCapacity = 1;
+        while (tileCapacity * WIDTH < to - from) {
+            tileCapacity *= WIDTH;
+        }
+        addTiles(block, from, to, Math.ceilDiv(to - from, tileCapacity));
     }
 
     private void addTiles(int block, int from, int to, int tileCount) {

@@ -10,6 +10,7 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -62,6 +63,25 @@ final class TruckIndexTest {
         assertThat(trucks.keySet()).containsAll(sample);
     }
 
+    @Test
+    void discExcludesTheOppositeHemisphere() {
+        random = new SplittableRandom(6);
+        for (int slot = 0; slot < 4_000; slot++) {
+            Direction centre = Direction.normalize(
+                    slot % 5 == 0 ? -1 : 1,
+                    random.nextGaussian(slot % 5 == 0 ? 0.3 : 0, 0.01),
+                    random.nextGaussian(0, 0.01));
+            index.put(slot, 0, Ball.encloseDirection(centre), RowKind.TRUCK);
+        }
+        index.refresh();
+        Ball disc = new Ball(-1, 0, 0, 1);
+        Box box = index.getPlane().enclose(disc);
+
+        assertThat(index.searchDominators(frontier, 0, box, false)).isEqualTo(4_000);
+        assertThat(index.sampleDominators(frontier, 0, box, List.of(disc), false, Integer.MAX_VALUE))
+                .isBetween(800, 1_600);
+    }
+
     private void changeTrucks(int slotCount, int changeCount) {
         Plane previousPlane = index.getPlane();
         Set<Integer> changedSlots = new HashSet<>();
@@ -94,6 +114,13 @@ final class TruckIndexTest {
         index.visitDominators(frontier, probe.criteria(), dominators::add);
         index.searchDominators(frontier, probe.criteria(), box, true);
         index.visitDominators(frontier, probe.criteria(), dominators::add);
+        IntArrayList discDominators = new IntArrayList();
+        index.sampleDominators(
+                frontier, probe.criteria(), box, List.of(drawTruck().cloud(), ball), false, Integer.MAX_VALUE);
+        index.visitDominators(frontier, probe.criteria(), discDominators::add);
+        Set<Integer> discSet = Set.copyOf(discDominators);
+        assertThat(dominators.intStream())
+                .noneMatch(slot -> isOverlapping(trucks.get(slot).cloud(), ball) && !discSet.contains(slot));
         IntArrayList influenced = new IntArrayList();
         index.collectInfluenced(frontier, probe.criteria(), box, influenced);
 
