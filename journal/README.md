@@ -51,6 +51,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Directory and handoff](directory-and-handoff.md)
 - [Routing updates](update-routing.md)
 - [The write path at full load](write-path.md)
+- [Disk space of the log and the feed](disk-space.md)
 - [Change feed](change-feed.md)
 - [One change feed](one-change-feed.md)
 - [A restore is not a merge](backup-and-restore.md)
