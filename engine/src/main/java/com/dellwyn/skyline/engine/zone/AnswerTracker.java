@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.certificate.Verdict;
+import com.dellwyn.skyline.engine.index.TruckTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ final class AnswerTracker {
         RESEND_DETAILS,
         MARK_DIRTY
     }
+
+    /** Far above the difference that the order of its factors makes to a probability. */
+    private static final double MAX_ROUNDING_ERROR = 1e-12;
 
     private final Evaluator evaluator;
     private final QuerySet queries;
@@ -40,6 +44,14 @@ final class AnswerTracker {
     private @Nullable Certificate after;
     private boolean isTruckChanged;
 
+    /** Negative unless the certificates differ only by events. */
+    private int commonRivalCount;
+
+    /** Filled at its first use in a comparison. */
+    private final RivalChanges rivalChanges;
+
+    private boolean hasRivalChanges;
+
     // By lane of the evaluator's block, which has the plain queries of one pickup.
     private final int[] firstPendingQueries = new int[WIDTH];
     private final int[] endPendingQueries = new int[WIDTH];
@@ -48,11 +60,12 @@ final class AnswerTracker {
     private final double[] valuesBefore = new double[WIDTH];
     private final double[] valuesAfter = new double[WIDTH];
 
-    AnswerTracker(Evaluator evaluator, QuerySet queries, BatchChanges changes, DirtyPairs dirty) {
+    AnswerTracker(Evaluator evaluator, TruckTable rows, QuerySet queries, BatchChanges changes, DirtyPairs dirty) {
         this.evaluator = evaluator;
         this.queries = queries;
         this.changes = changes;
         this.dirty = dirty;
+        rivalChanges = new RivalChanges(rows);
     }
 
     /**
@@ -109,6 +122,8 @@ final class AnswerTracker {
             return;
         }
         mode = newMode;
+        commonRivalCount = events == null ? -1 : events.getCommonRivalCount();
+        hasRivalChanges = false;
         if (events != null && !events.isRebuilt() && after != null) {
             compareChangedRivals(queries.getTree(), 0, after, events);
         } else {
@@ -246,8 +261,10 @@ final class AnswerTracker {
     }
 
     private void comparePending(TileTree tree) {
-        evaluator.evaluatePickups(owner, true, before, pendingVerdictsBefore, valuesBefore);
-        evaluator.evaluatePickups(owner, false, after, pendingVerdictsAfter, valuesAfter);
+        if (!tryCompareChangedRivals(tree)) {
+            evaluator.evaluatePickups(owner, true, before, pendingVerdictsBefore, valuesBefore);
+            evaluator.evaluatePickups(owner, false, after, pendingVerdictsAfter, valuesAfter);
+        }
         for (int lane = 0; lane < evaluator.pickups.size; lane++) {
             if (valuesBefore[lane] != valuesAfter[lane] || isTruckChanged) {
                 changes.addAtPickup(
@@ -262,6 +279,36 @@ final class AnswerTracker {
         evaluator.pickups.clear();
         pendingVerdictsBefore = 0;
         pendingVerdictsAfter = 0;
+    }
+
+    /** Evaluates the pending block with one product over the common rivals. Returns false if it must be evaluated in full. */
+    private boolean tryCompareChangedRivals(TileTree tree) {
+        if (commonRivalCount < 0
+                || evaluator.pickups.size < Evaluator.MIN_BLOCK_SIZE
+                || before == null
+                || after == null) {
+            return false;
+        }
+        if (!hasRivalChanges && !rivalChanges.tryCompare(before, after, commonRivalCount)) {
+            commonRivalCount = -1;
+            return false;
+        }
+        hasRivalChanges = true;
+        evaluator.comparePickups(owner, rivalChanges, valuesBefore, valuesAfter);
+        // A window counts its members, so no rounding may decide a membership otherwise than a scan would.
+        for (int lane = 0; lane < evaluator.pickups.size && tree.windowQueries.length > 0; lane++) {
+            if (isNearMembership(tree, lane, valuesBefore[lane]) || isNearMembership(tree, lane, valuesAfter[lane])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isNearMembership(TileTree tree, int lane, double value) {
+        int first = firstPendingQueries[lane];
+        int end = endPendingQueries[lane];
+        return tree.findFirstAbove(first, end, value - MAX_ROUNDING_ERROR, QueryParameters.TRACKING_MARGIN)
+                < tree.findFirstAbove(first, end, value + MAX_ROUNDING_ERROR, QueryParameters.TRACKING_MARGIN);
     }
 
     private void compareSpecial(TileTree tree, int index, Verdict verdictBefore, Verdict verdictAfter) {

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
+import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -33,6 +34,7 @@ final class BatchObserver implements CertifiedFleet.Listener {
     BatchObserver(
             TruckOwners owners,
             PartTable parts,
+            TruckTable rows,
             QuerySet queries,
             VerdictMap verdictMap,
             StoredAnswers stored,
@@ -43,7 +45,7 @@ final class BatchObserver implements CertifiedFleet.Listener {
         this.queries = queries;
         this.verdictMap = verdictMap;
         this.stored = stored;
-        tracker = new AnswerTracker(new Evaluator(owners, parts, meter), queries, changes, dirty);
+        tracker = new AnswerTracker(new Evaluator(owners, parts, meter), rows, queries, changes, dirty);
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.model.Candidate;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Applies the rivals that a sufficient certificate lists to all pickups of a block, and reads each of them once. Mutable and reused. */
 final class BlockEvaluator {
@@ -16,6 +17,9 @@ final class BlockEvaluator {
 
     private final FactorList rivals;
 
+    /** The lanes whose products are not below their cutoffs. */
+    private int openLanes;
+
     BlockEvaluator(TruckOwners owners, PartTable parts) {
         this.owners = owners;
         this.parts = parts;
@@ -27,12 +31,77 @@ final class BlockEvaluator {
      * lane's cutoff is only an upper bound.
      */
     void evaluateLanes(int owner, boolean isPrevious, Certificate certificate, int lanes, double[] result) {
+        int unprunedLanes = applyFirstRivals(owner, isPrevious, certificate, certificate.getRivalCount(), lanes);
+        readValues(lanes, unprunedLanes, result);
+    }
+
+    /**
+     * The same for both sides of {@code changes}, whose truck is unchanged. The common rivals are applied once, so the last bit of a
+     * value may differ from that of {@link #evaluateLanes}.
+     */
+    void compareLanes(int owner, RivalChanges changes, int lanes, double[] resultBefore, double[] resultAfter) {
+        int unprunedLanes = applyFirstRivals(owner, false, changes.getAfter(), changes.getCommonCount(), lanes);
+        int commonOpenLanes = openLanes;
+        if (commonOpenLanes == 0) {
+            readValues(lanes, 0, resultBefore);
+            readValues(lanes, 0, resultAfter);
+            return;
+        }
+        probability.saveProducts();
+        readValues(
+                lanes,
+                applyRivals(owner, true, changes.getBefore(), changes.departedIndices, unprunedLanes),
+                resultBefore);
+        probability.restoreProducts();
+        openLanes = commonOpenLanes;
+        readValues(
+                lanes,
+                applyRivals(owner, false, changes.getAfter(), changes.arrivedIndices, unprunedLanes),
+                resultAfter);
+    }
+
+    /** Starts the products with the first {@code count} listed rivals, and returns those of {@code lanes} for which none is a witness. */
+    private int applyFirstRivals(int owner, boolean isPrevious, Certificate certificate, int count, int lanes) {
         pickups.fillColumns();
-        int unprunedLanes = selectRivals(owner, certificate, lanes);
-        int openLanes = unprunedLanes == 0
+        int unprunedLanes = lanes & certificate.projectTiles(tiles, pickups.tiles, 0);
+        rivals.clear();
+        if (TruckOwners.isGroup(owner)) {
+            rivals.addRival(owner, lanes);
+        }
+        for (int index = 0; index < count && unprunedLanes != 0; index++) {
+            unprunedLanes = selectRival(certificate, index, unprunedLanes);
+        }
+        openLanes = unprunedLanes == 0
                 ? 0
                 : probability.reset(
                         owners.readTruck(owner, isPrevious, buffer), Probability.ALL_FIXES, unprunedLanes, 1);
+        applySelectedRivals(owner, isPrevious);
+        return unprunedLanes;
+    }
+
+    /** Continues the products with the rivals at {@code indices} of the list, and returns the same. */
+    private int applyRivals(int owner, boolean isPrevious, Certificate certificate, IntArrayList indices, int lanes) {
+        int unprunedLanes = lanes;
+        rivals.clear();
+        for (int position = 0; position < indices.size(); position++) {
+            unprunedLanes = selectRival(certificate, indices.getInt(position), unprunedLanes);
+        }
+        openLanes &= unprunedLanes;
+        applySelectedRivals(owner, isPrevious);
+        return unprunedLanes;
+    }
+
+    /** Adds a listed rival to {@link #rivals} if it is undecided, and returns those of {@code lanes} for which it is no witness. */
+    private int selectRival(Certificate certificate, int index, int lanes) {
+        int verdicts = certificate.classifyRival(tiles, index);
+        int undecidedLanes = lanes & ~verdicts & ~verdicts >>> TileBlock.WIDTH;
+        if (undecidedLanes != 0) {
+            rivals.addRival(parts.getOwner(certificate.getRivalSlot(index)), undecidedLanes);
+        }
+        return lanes & ~verdicts;
+    }
+
+    private void applySelectedRivals(int owner, boolean isPrevious) {
         if (openLanes != 0) {
             rivals.sortRivals(isPrevious);
         }
@@ -47,27 +116,12 @@ final class BlockEvaluator {
                 openLanes &= ~probability.addRivals(owners.readTruck(rival, isPrevious, buffer), count, undecidedLanes);
             }
         }
+    }
+
+    private void readValues(int lanes, int unprunedLanes, double[] result) {
         for (int rest = lanes; rest != 0; rest &= rest - 1) {
             int lane = Integer.numberOfTrailingZeros(rest);
             result[lane] = (unprunedLanes & 1 << lane) != 0 ? probability.getValue(lane) : 0;
         }
-    }
-
-    /** Fills {@link #rivals}, and returns those of {@code lanes} for which the certificate lists no witness. */
-    private int selectRivals(int owner, Certificate certificate, int lanes) {
-        int unprunedLanes = lanes & certificate.projectTiles(tiles, pickups.tiles, 0);
-        rivals.clear();
-        if (TruckOwners.isGroup(owner)) {
-            rivals.addRival(owner, lanes);
-        }
-        for (int index = 0; index < certificate.getRivalCount() && unprunedLanes != 0; index++) {
-            int verdicts = certificate.classifyRival(tiles, index);
-            unprunedLanes &= ~verdicts;
-            int undecidedLanes = unprunedLanes & ~verdicts >>> TileBlock.WIDTH;
-            if (undecidedLanes != 0) {
-                rivals.addRival(parts.getOwner(certificate.getRivalSlot(index)), undecidedLanes);
-            }
-        }
-        return unprunedLanes;
     }
 }

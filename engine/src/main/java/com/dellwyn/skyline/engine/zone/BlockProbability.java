@@ -34,6 +34,9 @@ final class BlockProbability {
     private final long[] ownKeys = new long[MAX_FIX_COUNT * WIDTH];
     private final double[] unbeatenWeights = new double[MAX_FIX_COUNT * WIDTH];
 
+    private final double[] savedWeights = new double[MAX_FIX_COUNT * WIDTH];
+    private final double[] savedSums = new double[WIDTH];
+
     // One vector per fix. The factors have a row for the unused half of an odd pair.
     private final long[] rivalKeys = new long[MAX_FIX_COUNT * STEP];
     private final double[] factors = new double[(MAX_FIX_COUNT + 1) * STEP];
@@ -97,6 +100,17 @@ final class BlockProbability {
         return closedLanes;
     }
 
+    void saveProducts() {
+        System.arraycopy(unbeatenWeights, 0, savedWeights, 0, countUsedWeights());
+        System.arraycopy(sums, 0, savedSums, 0, WIDTH);
+    }
+
+    /** Takes out the rivals since the last {@link #saveProducts}. */
+    void restoreProducts() {
+        System.arraycopy(savedWeights, 0, unbeatenWeights, 0, countUsedWeights());
+        System.arraycopy(savedSums, 0, sums, 0, WIDTH);
+    }
+
     /** Returns the share of the selected fixes in the probability. */
     double getValue(int lane) {
         return sums[lane] / totalWeight;
@@ -111,6 +125,10 @@ final class BlockProbability {
         int result = work;
         work = 0;
         return result;
+    }
+
+    private int countUsedWeights() {
+        return (Integer.SIZE - Integer.numberOfLeadingZeros(ownFixes)) * WIDTH;
     }
 
     private double readWeights(byte[] truck) {

@@ -99,6 +99,12 @@ final class Evaluator {
         }
     }
 
+    /** Like {@link #evaluatePickups} for both sides of {@code changes}, but a value may differ from its result in the last bit. */
+    void comparePickups(int owner, RivalChanges changes, double[] resultBefore, double[] resultAfter) {
+        blockEvaluator.compareLanes(owner, changes, pickups.getLanes(), resultBefore, resultAfter);
+        meter.addWork(owner, blockEvaluator.probability.takeWork());
+    }
+
     /** Returns whether a client must be told. {@code resends} asks for a member also if its probability is the same. */
     static boolean isChange(double valueBefore, double valueAfter, boolean resends) {
         return valueAfter != valueBefore || (resends && valueAfter > 0);
