@@ -30,8 +30,10 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Trucks whose clouds overlap](dense-overlap.md)
 - [Short proofs for dense trucks](dense-proofs.md)
 - [Padded balls in partitions](partition-anchors.md)
+- [Pruning in partitions: safe regions, masks and short witness lists](partition-pruning.md)
 - [Feedback filters](feedback.md)
 - [Shared feedback](shared-feedback.md)
+- [A refetch within its epoch](prompt-refetches.md)
 - [Cuts, streams and deltas](cuts-and-deltas.md)
 - [A zone that needs more than one core](hot-zones.md)
 - [Ticks on all free cores](parallel-ticks.md)
