@@ -25,7 +25,7 @@ final class OverloadTracker {
     private static final long MIN_OVERLOAD_MS = 1500;
 
     /** An overload ends by itself once the engines are compiled, and loading the evaluators again would prolong it. */
-    private static final long MIN_COMPILING_OVERLOAD_MS = 20_000;
+    private static final long MIN_COMPILING_OVERLOAD_MS = 8000;
 
     /** The next report but one shows what the previous step has gained. */
     private static final long SHEDDING_INTERVAL_MS = 2000;

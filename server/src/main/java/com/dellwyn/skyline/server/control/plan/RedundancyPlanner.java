@@ -19,6 +19,9 @@ import java.util.function.Predicate;
  * where one is missing. No change takes away the only evaluator that can serve a shard.
  */
 final class RedundancyPlanner {
+    /** A promotion sends dense members again, and a second evaluator costs nearly as much as a first, so the order rarely changes. */
+    private static final double MAX_UNEVEN_FIRST_SHARE = 0.6;
+
     private final ShardTable table;
     private final List<Shard> shards;
     private final Coordinators coordinators;
@@ -53,9 +56,10 @@ final class RedundancyPlanner {
     /** Prefers the evaluator that is likelier to serve well, and otherwise keeps the order. */
     void orderEvaluators() {
         for (Shard shard : shards) {
+            boolean hasQueries = activity.getLoads(shard.zone()).stream().anyMatch(load -> load.getQueryCount() > 0);
             shard.evaluatorIds()
                     .sort(Comparator.comparing((Integer nodeId) -> !coordinators.isServing(nodeId))
-                            .thenComparing(nodeId -> !activity.canServe(shard.zone(), nodeId))
+                            .thenComparing(nodeId -> hasQueries && !activity.canServe(shard.zone(), nodeId))
                             .thenComparing(nodeId -> !coordinators.isAssignable(nodeId)));
         }
     }
@@ -160,7 +164,9 @@ final class RedundancyPlanner {
                     && shard.weight() >= ShardTable.BASE_WEIGHT
                     && coordinators.isAssignable(secondId)
                     && (!shard.isWarm()
-                            || (activity.canServe(shard.zone(), secondId)
+                            || (firstWeights.getOrDefault(secondId, 0.0) / coordinators.getCapacity(secondId)
+                                            < MAX_UNEVEN_FIRST_SHARE * firstLoad
+                                    && activity.canServe(shard.zone(), secondId)
                                     && coordinators.acceptsOptionalZone(secondId, 0)
                                     && promotedIds.add(secondId)))) {
                 Collections.reverse(shard.evaluatorIds());

@@ -35,6 +35,9 @@ final class ShardTable {
     /** The weight of the candidates that every zone gets from far away. Lighter shards are empty, and never loaded. */
     static final double BASE_WEIGHT = 0.25;
 
+    /** Loaded zones change nodes only for a load below this share of their node's, since the measured loads vary. */
+    static final double MAX_UNEVEN_LOAD_SHARE = 0.7;
+
     private static final double EMPTY_WEIGHT = 0.001;
 
     /** A cold zone has its whole base weight from this share of the fleet on. */

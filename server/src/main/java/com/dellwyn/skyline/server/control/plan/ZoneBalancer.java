@@ -123,8 +123,11 @@ final class ZoneBalancer {
             return !willBeInOneLane;
         }
         double factor = shard.isWarm() ? WARM_MOVE_FACTOR : COLD_MOVE_FACTOR;
+        double sourceLoad = table.computeLoad(move.sourceId(), 0);
         return shard.weight() >= ShardTable.BASE_WEIGHT
-                && table.computeLoad(move.sourceId(), 0) >= table.computeLoad(move.targetId(), factor * shard.weight());
+                && (!shard.isWarm()
+                        || table.computeLoad(move.targetId(), 0) < ShardTable.MAX_UNEVEN_LOAD_SHARE * sourceLoad)
+                && sourceLoad >= table.computeLoad(move.targetId(), factor * shard.weight());
     }
 
     private boolean isInOneLane(Shard shard) {

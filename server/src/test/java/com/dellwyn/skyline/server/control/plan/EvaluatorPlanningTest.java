@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -187,7 +188,7 @@ final class EvaluatorPlanningTest {
         SimulatedCluster cluster = createWarmCluster(createMembers(3));
         List<ZoneAssignment> evaluators = cluster.getOccupiedEvaluators();
         cluster.reportEditor = report -> report.setOverloaded(true).setCompiling(true);
-        cluster.runSeconds(18);
+        cluster.runSeconds(8);
         assertThat(cluster.getOccupiedEvaluators()).hasSameSizeAs(evaluators);
 
         cluster.runSeconds(6);
@@ -252,6 +253,21 @@ final class EvaluatorPlanningTest {
         cluster.runSeconds(60);
 
         assertThat(countEvaluators(cluster, 1)).isLessThan(heavyZones.size());
+    }
+
+    @Test
+    void mapStandsStillWhileTheMeasuredLoadsVary() {
+        SimulatedCluster cluster = createWarmCluster(createMembers(3));
+        List<ZoneAssignment> evaluators = cluster.getOccupiedEvaluators();
+        for (int phase = 0; phase < 4; phase++) {
+            int seed = phase;
+            cluster.zoneModel = load -> load.setQueryCount(10)
+                    .setUsedCores(new SplittableRandom(
+                                    ZoneKeys.formatName(load.getZone()).hashCode() + seed)
+                            .nextDouble(0.2, 0.8));
+            cluster.runSeconds(15);
+            assertThat(cluster.getOccupiedEvaluators()).isEqualTo(evaluators);
+        }
     }
 
     @Test

@@ -194,6 +194,7 @@ final class ZonePlanningTest {
         cluster.runRound();
         cluster.zonesAreWarm = true;
         cluster.samplesPerPartition = 96;
+        cluster.runRound();
         cluster.liveIds.remove(3);
         cluster.startNode(createMembers(4).getLast());
         cluster.electControlLeader();
