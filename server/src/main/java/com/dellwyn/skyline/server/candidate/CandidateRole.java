@@ -36,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -216,7 +217,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
             int partition,
             ReadyReplica replica,
             long sequence,
-            byte[] @Nullable [] records,
+            Supplier<byte[] @Nullable []> records,
             Map<Integer, Long> dependencies) {
         replica.isStarting = false;
         if (replica.equals(replicas.get(partition)) && streamsByPartition.containsKey(partition)) {

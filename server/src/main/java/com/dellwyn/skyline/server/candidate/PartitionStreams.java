@@ -15,6 +15,7 @@ import com.dellwyn.skyline.server.proto.ZoneBatch;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.BoundedSender;
+import com.google.common.base.Suppliers;
 import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -59,7 +60,10 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
     private final int partition;
     private final long engineId;
     private final ScheduledExecutorService pool;
-    private final CandidateSource<Subscription> source;
+
+    /** Is created by the first tick. */
+    private final Supplier<CandidateSource<Subscription>> source;
+
     private final CandidateMemory.Account memory;
     private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
     private final Queue<ClosedEpoch> closedEpochs = new ConcurrentLinkedQueue<>();
@@ -97,7 +101,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
             int partition,
             long engineId,
             long sequence,
-            byte[] @Nullable [] records,
+            Supplier<byte[] @Nullable []> records,
             Map<Integer, Long> dependencies,
             Services services,
             Consumer<Throwable> failureHandler) {
@@ -114,9 +118,13 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
         filteredCounter = registry.counter("skyline.candidate.changes.filtered");
         tickTimer = registry.timer("skyline.candidate.ticks");
         memory = services.memory().openAccount();
-        source = new CandidateSource<>(
-                sequence, records, dependencies, this, new PoolParallelism(pool, runtime::getMonotonicNs), memory);
-        memory.setUsedBytes(source.countBytes());
+        source = Suppliers.memoize(() -> new CandidateSource<>(
+                sequence,
+                records.get(),
+                dependencies,
+                this,
+                new PoolParallelism(pool, runtime::getMonotonicNs),
+                memory));
     }
 
     /** See {@code PartitionLoad.starved}. A late tick counts while it waits, which can take many seconds. Thread-safe. */
@@ -174,7 +182,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
 
     void addEntry(long sequence, int[] slots, byte[] @Nullable [] records, Map<Integer, Long> dependencies) {
         if (!isStopped) {
-            openEntries.add(() -> source.applyEntry(sequence, slots, records, dependencies));
+            openEntries.add(() -> source.get().applyEntry(sequence, slots, records, dependencies));
             backlog.addInput(partition, slots.length);
         }
     }
@@ -189,16 +197,16 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
 
     void subscribe(Subscription subscription, long streamId, ZoneKey zone, Supplier<FilterSet> filters) {
         submit(() -> {
-            source.unsubscribe(subscription);
+            source.get().unsubscribe(subscription);
             streamIds.put(subscription, streamId);
-            source.subscribe(subscription, Messages.toTile(zone.getTile()), zone.getSelector(), filters);
+            source.get().subscribe(subscription, Messages.toTile(zone.getTile()), zone.getSelector(), filters);
         });
     }
 
     void unsubscribe(Subscription subscription) {
         submit(() -> {
             streamIds.remove(subscription);
-            source.unsubscribe(subscription);
+            source.get().unsubscribe(subscription);
         });
     }
 
@@ -216,8 +224,10 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
             if (inventory.getMaxSnapshotBytes() > 0) {
                 maxSnapshotBytes.put(subscription, inventory.getMaxSnapshotBytes());
             }
-            source.applyInventory(subscription, inventory.getEntries().toByteArray());
+            source.get().applyInventory(subscription, inventory.getEntries().toByteArray());
         });
+        // The zone's cuts wait for the snapshot.
+        requestTick();
     }
 
     @Override
@@ -288,7 +298,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
             closed.entries().forEach(Runnable::run);
             if (index < MAX_SEPARATE_EPOCH_COUNT) {
                 isClosingEpoch = true;
-                source.sealBatches();
+                source.get().sealBatches();
                 if (isClosingEpoch) {
                     onSealed();
                 }
@@ -297,7 +307,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
         }
         if (epochCount == 0) {
             isClosingEpoch = epoch > 0;
-            source.sealBatches();
+            source.get().sealBatches();
             sendSealedMessages();
         }
     }
@@ -311,7 +321,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
         }
         sealEpochs();
         maxSnapshotBytes.clear();
-        memory.setUsedBytes(source.countBytes());
+        memory.setUsedBytes(source.get().countBytes());
         backlog.finishInput();
         hasSealed = true;
         long endNs = runtime.getMonotonicNs();
@@ -321,7 +331,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
         isStarved = endNs - starvationEndNs < 0;
         tickTimer.record(endNs - startNs, TimeUnit.NANOSECONDS);
         EngineTicks.logIfSlow(() -> "partition " + partition, dueNs, startNs, endNs);
-        ShippingCounters counters = source.getCounters();
+        ShippingCounters counters = source.get().getCounters();
         shippedCounter.increment((double) (counters.getShippedCount() - reportedShippedCount));
         filteredCounter.increment((double) (counters.getFilteredCount() - reportedFilteredCount));
         reportedShippedCount = counters.getShippedCount();

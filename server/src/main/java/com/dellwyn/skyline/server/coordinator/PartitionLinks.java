@@ -34,6 +34,11 @@ final class PartitionLinks {
     /** A source that has closed no epoch for this many ticks is compared with the other replicas. */
     private static final int MAX_SILENT_TICKS = 3;
 
+    /** Zones return to preferred replicas in waves of this many partitions, between which their cuts catch up. */
+    private static final int MAX_WAVE_PARTITION_COUNT = 8;
+
+    private static final int ROUNDS_PER_WAVE = 10;
+
     /** The replica from which one zone reads one partition. */
     private static final class Source {
         final ZoneFeed zone;
@@ -64,6 +69,8 @@ final class PartitionLinks {
     private final Map<Integer, ReplicaComparison> comparisons = new HashMap<>();
     private final Set<Integer> nodeIds = new HashSet<>();
     private long viewVersion = -1;
+    private long roundCount;
+    private int remainingWavePartitionCount;
 
     PartitionLinks(ZoneServices services, ScheduledExecutorService timer) {
         this.timer = timer;
@@ -141,6 +148,7 @@ final class PartitionLinks {
                 links.put(nodeId, new PartitionLink(nodeId, channel, lastId::incrementAndGet));
             }
         }
+        remainingWavePartitionCount = roundCount++ % ROUNDS_PER_WAVE == 0 ? MAX_WAVE_PARTITION_COUNT : 0;
         for (int partition = 0; partition < view.getPartitionCount(); partition++) {
             reviewPartition(partition, view.getReplicaNodeIds(partition));
         }
@@ -171,33 +179,39 @@ final class PartitionLinks {
         long minEpoch = (tick.countPeriods(runtime) - MAX_SILENT_TICKS) * epochsPerTick;
         List<Source> sources =
                 sourcesByZone.values().stream().map(all -> all.get(partition)).toList();
+        ReplicaComparison comparison = comparisons.computeIfAbsent(partition, _ -> new ReplicaComparison(localNodeId));
         if (sources.stream().allMatch(source -> isSettled(source, partition, minEpoch))) {
-            comparisons.remove(partition);
+            comparison.recordSettledRound();
             return;
         }
         Map<Integer, Long> closedEpochs = new HashMap<>();
         for (int nodeId : replicaIds) {
             PartitionLink link = links.get(nodeId);
             if (link != null && !link.isClosed()) {
-                if (!comparisons.containsKey(partition)) {
+                if (comparison.isSettled()) {
                     link.forgetProbedEpoch(partition);
                 }
                 closedEpochs.put(nodeId, link.getClosedEpoch(partition));
                 link.probeProgress(runtime.getMonotonicNs());
             }
         }
-        ReplicaComparison comparison = comparisons.computeIfAbsent(partition, _ -> new ReplicaComparison());
         comparison.recordRound(closedEpochs, epochsPerTick);
+        boolean hasReturned = false;
         for (Source source : sources) {
             PartitionLink current = source.link;
-            comparison
-                    .selectSource(
-                            source.preferredIds,
-                            current == null || current.isClosed()
-                                    ? OptionalInt.empty()
-                                    : OptionalInt.of(current.nodeId))
-                    .ifPresent(nodeId -> connectSource(source, partition, requireNonNull(links.get(nodeId))));
+            OptionalInt nextId;
+            if (current == null || current.isClosed() || comparison.hasFailed(current.nodeId)) {
+                nextId = comparison.findReplacement(source.preferredIds);
+            } else {
+                int betterId = comparison
+                        .findBetterSource(source.preferredIds, current.nodeId)
+                        .orElse(current.nodeId);
+                nextId = OptionalInt.of(remainingWavePartitionCount > 0 ? betterId : current.nodeId);
+                hasReturned |= nextId.getAsInt() != current.nodeId;
+            }
+            nextId.ifPresent(nodeId -> connectSource(source, partition, requireNonNull(links.get(nodeId))));
         }
+        remainingWavePartitionCount -= hasReturned ? 1 : 0;
     }
 
     private static boolean isSettled(Source source, int partition, long minEpoch) {

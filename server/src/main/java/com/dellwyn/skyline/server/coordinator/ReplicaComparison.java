@@ -7,23 +7,51 @@ import java.util.OptionalInt;
 
 /**
  * Compares the replicas of one partition by the epochs that they have closed, as far as those have reached this node. A replica
- * lags only if another is ahead, so neither an election nor a general overload changes a source. Not thread-safe.
+ * lags only if another is ahead, so neither an election nor a general overload changes a source. A change can cost the build of
+ * an engine, which makes its node lag in turn, so repeated returns are delayed more and more. See journal/epochs.md. Not
+ * thread-safe.
  */
 final class ReplicaComparison {
-    /** In ticks of the schedule, like the other durations. */
+    /** In ticks of the schedule. A round is one tick too. */
     private static final int MAX_LAG_TICKS = 4;
 
-    /** After a pause of this node, the responses of one round may still be unread. */
-    private static final int MIN_LAGGING_ROUNDS = 2;
+    private static final int MIN_LAGGING_ROUNDS = 3;
 
-    /** A zone returns to a preferred replica that has been level for this long. */
+    /** If the local replica lags, so does the whole node as a rule, and no other source would help its zones. */
+    private static final int MIN_LOCAL_LAGGING_ROUNDS = 20;
+
+    /** A zone returns to a preferred replica that has been level for this long, doubled for each recent failure. */
     private static final int MIN_LEVEL_ROUNDS = 60;
+
+    private static final int MAX_DOUBLING_COUNT = 5;
+    private static final int FAILURE_MEMORY_ROUNDS = 2_400;
+
+    private final int localNodeId;
 
     /** By reachable node, for how many rounds it has been level, or as a negative number, has lagged. */
     private final Map<Integer, Integer> roundCounts = new HashMap<>();
 
+    private int failureCount;
+    private int settledRoundCount = 1;
+
+    ReplicaComparison(int localNodeId) {
+        this.localNodeId = localNodeId;
+    }
+
+    /** Returns whether the last round needed no comparison. */
+    boolean isSettled() {
+        return settledRoundCount > 0;
+    }
+
+    void recordSettledRound() {
+        roundCounts.clear();
+        settledRoundCount = Math.min(settledRoundCount + 1, FAILURE_MEMORY_ROUNDS);
+        failureCount = settledRoundCount == FAILURE_MEMORY_ROUNDS ? 0 : failureCount;
+    }
+
     /** {@code closedEpochs} has an entry for each replica that has an open link, which is 0 if its epoch is unknown. */
     void recordRound(Map<Integer, Long> closedEpochs, long epochsPerTick) {
+        settledRoundCount = 0;
         long newestEpoch =
                 closedEpochs.values().stream().mapToLong(Long::longValue).max().orElse(0);
         roundCounts.keySet().retainAll(closedEpochs.keySet());
@@ -31,27 +59,39 @@ final class ReplicaComparison {
             int count = roundCounts.getOrDefault(nodeId, 0);
             if (epoch + MAX_LAG_TICKS * epochsPerTick < newestEpoch) {
                 count = Math.min(count, 0) - 1;
+                failureCount += epoch > 0 && count == -getMinLaggingRounds(nodeId) ? 1 : 0;
             } else if (epoch > 0) {
                 count = Math.max(count, 0) + 1;
             }
-            roundCounts.put(nodeId, Math.clamp(count, -MIN_LAGGING_ROUNDS, MIN_LEVEL_ROUNDS));
+            roundCounts.put(nodeId, count);
         });
     }
 
-    /** Returns the replica to read next, given those in the order of preference and the one that is read now. */
-    OptionalInt selectSource(List<Integer> preferredIds, OptionalInt sourceId) {
-        boolean keepsSource = sourceId.isPresent()
-                && preferredIds.contains(sourceId.getAsInt())
-                && getRoundCount(sourceId.getAsInt()) > -MIN_LAGGING_ROUNDS;
+    /** Returns whether {@code nodeId} has no open link, or has lagged for so long that its readers must leave it. */
+    boolean hasFailed(int nodeId) {
+        Integer count = roundCounts.get(nodeId);
+        return count == null || count <= -getMinLaggingRounds(nodeId);
+    }
+
+    /** Returns the first of {@code preferredIds} that can replace a failed source. */
+    OptionalInt findReplacement(List<Integer> preferredIds) {
         return preferredIds.stream()
                 .mapToInt(Integer::intValue)
-                .filter(nodeId -> keepsSource
-                        ? nodeId == sourceId.getAsInt() || getRoundCount(nodeId) >= MIN_LEVEL_ROUNDS
-                        : getRoundCount(nodeId) >= 0)
+                .filter(nodeId -> !hasFailed(nodeId))
                 .findFirst();
     }
 
-    private int getRoundCount(int nodeId) {
-        return roundCounts.getOrDefault(nodeId, -MIN_LAGGING_ROUNDS);
+    /** Returns a replica that precedes {@code sourceId} in {@code preferredIds}, and has been level for long enough. */
+    OptionalInt findBetterSource(List<Integer> preferredIds, int sourceId) {
+        int minLevelRounds = MIN_LEVEL_ROUNDS << Math.clamp(failureCount - 1, 0, MAX_DOUBLING_COUNT);
+        return preferredIds.stream()
+                .mapToInt(Integer::intValue)
+                .takeWhile(nodeId -> nodeId != sourceId)
+                .filter(nodeId -> roundCounts.getOrDefault(nodeId, 0) >= minLevelRounds)
+                .findFirst();
+    }
+
+    private int getMinLaggingRounds(int nodeId) {
+        return nodeId == localNodeId ? MIN_LOCAL_LAGGING_ROUNDS : MIN_LAGGING_ROUNDS;
     }
 }

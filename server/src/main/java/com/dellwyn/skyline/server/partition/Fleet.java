@@ -109,6 +109,11 @@ public interface Fleet {
      */
     CompletableFuture<long[]> confirmSequences();
 
+    /** Returns whether a result of {@link #confirmSequences} lacks a partition because this node does not reach most of its replicas. */
+    default boolean isCutOff(long[] sequences) {
+        return false;
+    }
+
     /** Returns what the results of this gateway's updates have confirmed, which costs no message. */
     default Optional<Confirmation> findLatestConfirmation() {
         return Optional.empty();

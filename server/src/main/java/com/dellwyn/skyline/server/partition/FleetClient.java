@@ -170,6 +170,11 @@ public final class FleetClient implements Fleet, AutoCloseable {
     }
 
     @Override
+    public boolean isCutOff(long[] sequences) {
+        return confirmer.isCutOff(sequences);
+    }
+
+    @Override
     public CompletableFuture<long[]> confirmSequences() {
         return confirmer.confirmSequences();
     }

@@ -22,6 +22,7 @@ import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.Restarts;
 import com.dellwyn.skyline.server.partition.state.RowRange;
+import com.dellwyn.skyline.server.partition.state.RowView;
 import com.dellwyn.skyline.server.partition.state.Snapshots;
 import com.dellwyn.skyline.server.proto.partition.Capture;
 import com.dellwyn.skyline.server.proto.partition.Claims;
@@ -519,12 +520,19 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     }
 
     private void passState(PartitionObserver.StateReader reader) {
-        RowRange rows = state.getTrucks().copyRange(0, state.getTrucks().getSlotCount());
-        byte[] @Nullable [] records = new byte[rows.getSlotCount()][];
-        for (int slot = 0; slot < records.length; slot++) {
-            records[slot] = rows.getActiveTruck(slot);
+        RowView view = state.getTrucks().openView();
+        reader.readState(state.getSequence(), () -> copyRecords(view), state.copyDependencies());
+    }
+
+    private static byte[] @Nullable [] copyRecords(RowView view) {
+        try (view) {
+            RowRange rows = view.getRows();
+            byte[] @Nullable [] records = new byte[rows.getSlotCount()][];
+            for (int slot = 0; slot < records.length; slot++) {
+                records[slot] = rows.getActiveTruck(slot);
+            }
+            return records;
         }
-        reader.readState(state.getSequence(), records, state.copyDependencies());
     }
 
     /**

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition;
 
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,12 @@ import org.jspecify.annotations.Nullable;
  * must also include that sequence.
  */
 public interface PartitionObserver {
-    /** Takes a replica's state: the {@code TruckRecord} of each slot, and the highest dependencies so far. */
+    /**
+     * Takes a replica's state: the {@code TruckRecord} of each slot, and the highest dependencies so far. Copying the records
+     * would stall the group's thread, so {@code records} does that later, once, on any thread.
+     */
     interface StateReader {
-        void readState(long sequence, byte[] @Nullable [] records, Map<Integer, Long> dependencies);
+        void readState(long sequence, Supplier<byte[] @Nullable []> records, Map<Integer, Long> dependencies);
     }
 
     /**

@@ -12,6 +12,11 @@ public interface Liveness {
      */
     boolean isUnreachable(int nodeId);
 
+    /** The same, but for the next 3 s only the response to a ping counts, which also finds a loss in the direction of the peer. */
+    default boolean isUnresponsive(int nodeId) {
+        return isUnreachable(nodeId);
+    }
+
     /** Records a request from {@code nodeId}, which saves a ping. Responses are recorded by the channels. */
     default void recordMessage(int nodeId) {}
 }

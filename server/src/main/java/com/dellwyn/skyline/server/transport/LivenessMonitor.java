@@ -52,6 +52,15 @@ final class LivenessMonitor implements Liveness {
     }
 
     @Override
+    public boolean isUnresponsive(int nodeId) {
+        MonitoredPeer peer = peers.get(nodeId);
+        if (peer != null) {
+            peer.requireEchoes();
+        }
+        return isUnreachable(nodeId);
+    }
+
+    @Override
     public void recordMessage(int nodeId) {
         MonitoredPeer peer = peers.get(nodeId);
         if (peer != null) {

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The failure detector of one peer. Its clock is the sum of the intervals passed to {@link #advanceClock}. Confined to
- * its executor, except for {@link #recordMessage} and {@link #pollUnreachable}.
+ * its executor, except for {@link #recordMessage}, {@link #requireEchoes} and {@link #pollUnreachable}.
  *
  * <pre>
  * reachable -> unreachable   no message follows a ping within the timeout, or a new ping stream fails
@@ -41,7 +41,8 @@ final class MonitoredPeer {
     private volatile boolean isUnreachable;
     private @Nullable PingStream stream;
     private boolean isPingPending;
-    private long clockMs;
+    private volatile long clockMs;
+    private volatile long echoesRequiredUntilMs;
     private long lastMessageMs;
     private long lastPollMs;
     private long pingTimeMs;
@@ -53,9 +54,13 @@ final class MonitoredPeer {
     }
 
     void recordMessage() {
-        if (!hasNewMessage) {
+        if (!hasNewMessage && clockMs >= echoesRequiredUntilMs) {
             hasNewMessage = true;
         }
+    }
+
+    void requireEchoes() {
+        echoesRequiredUntilMs = clockMs + EXPIRY_MS;
     }
 
     boolean pollUnreachable() {
@@ -66,7 +71,8 @@ final class MonitoredPeer {
     }
 
     void advanceClock(long elapsedMs) {
-        clockMs += elapsedMs;
+        long nowMs = clockMs + elapsedMs;
+        clockMs = nowMs;
         if (hasNewPoll) {
             hasNewPoll = false;
             lastPollMs = clockMs;
@@ -90,7 +96,8 @@ final class MonitoredPeer {
             // Each ping of an unreachable peer opens a connection.
             return !isUnreachable || clockMs - pingTimeMs >= allowanceMs;
         }
-        return !isPingPending && clockMs - lastMessageMs >= PING_DELAY_MS + allowanceMs;
+        return !isPingPending
+                && (clockMs < echoesRequiredUntilMs || clockMs - lastMessageMs >= PING_DELAY_MS + allowanceMs);
     }
 
     void sendPing() {
@@ -164,7 +171,7 @@ final class MonitoredPeer {
         @Override
         public void onMessage(PingMessage response) {
             hasResponse = true;
-            recordMessage();
+            hasNewMessage = true;
         }
 
         @Override

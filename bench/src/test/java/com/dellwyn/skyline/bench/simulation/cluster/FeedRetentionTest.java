@@ -168,6 +168,9 @@ final class FeedRetentionTest {
         cluster.network.blockLink(otherId, leaderId);
         simulation.runFor(Duration.ofMillis(50));
         cluster.network.blockLink(leaderId, followerId);
+        // Otherwise the leadership would pass to the node that reaches both.
+        cluster.network.blockLink(otherId, followerId);
+        cluster.network.blockLink(followerId, otherId);
         cluster.network.unblockLink(otherId, leaderId);
         writeTrucks(run, 150);
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,7 @@ final class FreshnessMonitor {
     /** The valid probes, oldest first. */
     private final List<Probe> probes = new ArrayList<>();
 
+    private volatile Predicate<long[]> cutOffCheck = _ -> false;
     private volatile long lastUseNanos;
 
     /** When probes at the full rate began. */
@@ -84,6 +86,14 @@ final class FreshnessMonitor {
         idleValidityEndNanos = startNanos;
         wakeNanos = startNanos;
         this.requirement = new Requirement(null, startNanos, suspensionClock.getAsLong());
+    }
+
+    /**
+     * {@code check} has the contract of {@link Fleet#isCutOff}. A gateway that is cut off drops its probes instead of waiting for
+     * their expiry, so its frames turn stale and its clients leave almost a second sooner.
+     */
+    void setCutOffCheck(Predicate<long[]> check) {
+        cutOffCheck = check;
     }
 
     /** Sends a probe, and completes with its result. It counts as a use. */
@@ -208,7 +218,18 @@ final class FreshnessMonitor {
     }
 
     private CompletableFuture<Cut> startProbe() {
-        return prober.get().thenApply(sequences -> new Cut(sequences.clone()));
+        return prober.get().thenApply(sequences -> {
+            if (cutOffCheck.test(sequences)) {
+                dropProbes();
+            }
+            return new Cut(sequences.clone());
+        });
+    }
+
+    private synchronized void dropProbes() {
+        probes.clear();
+        idleValidityEndNanos = nanoClock.getAsLong();
+        updateRequirement();
     }
 
     private CompletableFuture<Cut> startRecordedProbe() {

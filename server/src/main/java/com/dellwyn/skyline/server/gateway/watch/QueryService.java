@@ -58,6 +58,7 @@ public final class QueryService implements AutoCloseable {
                 runtime::getMonotonicMs, () -> runtime.getWallTime().toEpochMilli());
         FreshnessMonitor freshness =
                 new FreshnessMonitor(fleet::confirmSequences, runtime::getMonotonicNs, suspensions::getSuspendedNanos);
+        freshness.setCutOffCheck(fleet::isCutOff);
         this.services = new WatchServices(
                 runtime,
                 channels,

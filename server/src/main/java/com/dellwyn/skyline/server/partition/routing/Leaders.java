@@ -45,6 +45,8 @@ public final class Leaders {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
     private static final long UNREACHABLE_NANOS = Duration.ofMillis(2_500).toNanos();
 
+    private static final long CUT_OFF_NANOS = Duration.ofMillis(600).toNanos();
+
     /** Reports further apart than this are not evidence of one outage. */
     private static final long REPORT_GAP_NANOS = Duration.ofMillis(1_500).toNanos();
 
@@ -87,16 +89,33 @@ public final class Leaders {
         return peers.getRoundTrips().scaleTimeout(baseTimeout, views.get().getReplicaNodeIds(partition));
     }
 
-    /** Returns whether no replica has claimed to lead {@code partition} for much longer than an election takes. */
+    /** Returns whether no replica has claimed to lead {@code partition} for much longer than an election takes, or it is cut off. */
     synchronized boolean isUnreachable(int partition) {
+        return isCutOff(partition) || getUnclaimedNanos(partition) > UNREACHABLE_NANOS;
+    }
+
+    /** Returns whether no replica claims to lead {@code partition}, and most of them answer no ping, so that none can. */
+    synchronized boolean isCutOff(int partition) {
+        long unclaimedNanos = getUnclaimedNanos(partition);
+        // A leader that is only slow answers the first poll at once.
+        if (unclaimedNanos <= RETRY_DELAY.toNanos()) {
+            return false;
+        }
+        List<Integer> nodeIds = views.get().getReplicaNodeIds(partition);
+        // The first call starts the pings.
+        long silentCount = nodeIds.stream().filter(peers::isUnresponsive).count();
+        return 2 * silentCount > nodeIds.size() && unclaimedNanos > CUT_OFF_NANOS;
+    }
+
+    /** Returns for how long polls have found no leader, less the excess of slow links. */
+    private long getUnclaimedNanos(int partition) {
         Leadership leadership = getLeadership(partition);
         long nowNanos = runtime.getMonotonicNs();
-        return leadership.isSuspected
-                && nowNanos - leadership.lastReportNanos < REPORT_GAP_NANOS
-                && nowNanos - leadership.firstReportNanos
-                        > UNREACHABLE_NANOS
-                                + peers.getRoundTrips()
-                                        .getExcessNanos(views.get().getReplicaNodeIds(partition));
+        return leadership.isSuspected && nowNanos - leadership.lastReportNanos < REPORT_GAP_NANOS
+                ? nowNanos
+                        - leadership.firstReportNanos
+                        - peers.getRoundTrips().getExcessNanos(views.get().getReplicaNodeIds(partition))
+                : 0;
     }
 
     /** Reports that a call to {@code nodeId} failed, so that any claim replaces its leadership. */

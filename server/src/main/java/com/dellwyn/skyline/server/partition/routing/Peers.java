@@ -47,6 +47,11 @@ public final class Peers {
         return channels.getLiveness().isUnreachable(nodeId);
     }
 
+    /** See {@link Liveness#isUnresponsive}. */
+    boolean isUnresponsive(int nodeId) {
+        return channels.getLiveness().isUnresponsive(nodeId);
+    }
+
     PartitionsGrpc.PartitionsStub createUpdateStub(int nodeId) {
         return PartitionsGrpc.newStub(channels.getChannel(nodeId, Lane.UPDATES));
     }

@@ -90,6 +90,12 @@ public final class SequenceConfirmer {
         return isRestoring;
     }
 
+    /** Returns whether a partition that {@code sequences} leaves unconfirmed has most of its replicas out of this node's reach. */
+    public boolean isCutOff(long[] sequences) {
+        return IntStream.range(0, sequences.length)
+                .anyMatch(partition -> sequences[partition] == UNCONFIRMED && leaders.isCutOff(partition));
+    }
+
     public boolean isLiveLeader(int nodeId) {
         Long timeNanos = confirmationTimesNanos.get(nodeId);
         return timeNanos != null && runtime.getMonotonicNs() - timeNanos < LIVE_LEADER_DURATION.toNanos();

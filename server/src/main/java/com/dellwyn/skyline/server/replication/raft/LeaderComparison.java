@@ -84,6 +84,22 @@ final class LeaderComparison {
         return listOtherVoterIds().stream().anyMatch(nodeId -> lagsBehind(followerId, nodeId));
     }
 
+    /** Returns whether this leader and the followers that it has heard within two heartbeats are a majority. */
+    boolean hearsMajority() {
+        List<Integer> voterIds = listOtherVoterIds();
+        long nowMs = host.loop().getTimeMs();
+        long maxSilenceMs = 2 * PROBE_DELAY_MS + getAllowanceMs();
+        return isMajorityWithSelf(
+                voterIds.stream()
+                        .filter(nodeId -> host.timeouts().getSilenceMs(nodeId, nowMs) <= maxSilenceMs)
+                        .count(),
+                voterIds);
+    }
+
+    private static boolean isMajorityWithSelf(long otherCount, List<Integer> otherVoterIds) {
+        return 2 * (1 + otherCount) > otherVoterIds.size() + 1;
+    }
+
     private void onLagReport(int senderId, long nowMs) {
         Reports previous = reports.get(senderId);
         long firstTimeMs = previous != null && isValid(previous, nowMs) ? previous.firstTimeMs() : nowMs;
@@ -100,7 +116,7 @@ final class LeaderComparison {
         List<Integer> agreeingIds = voterIds.stream()
                 .filter(nodeId -> isValid(reports.get(nodeId), nowMs) && lagsBehind(leaderId, nodeId))
                 .toList();
-        if (2 * (1 + agreeingIds.size()) > voterIds.size() + 1 && nowMs >= outvotedUntilMs) {
+        if (isMajorityWithSelf(agreeingIds.size(), voterIds) && nowMs >= outvotedUntilMs) {
             agreeingIds.forEach(nodeId -> sendProbe(nodeId, LagProbe.LAG_PROBE_LEADER_LAGS));
             outvotedId = leaderId;
             outvotedUntilMs = nowMs + RaftTiming.LEADER_TIMEOUT_MS;

@@ -129,7 +129,8 @@ public final class RaftGroup {
     }
 
     void closeEpoch(long epoch) {
-        if (isLeading()) {
+        // An idle leader that is cut off would otherwise close the epochs in which its successor writes.
+        if (isLeading() && comparison.hearsMajority()) {
             runStep(() -> marks.closeEpoch(epoch));
         }
     }

@@ -37,7 +37,7 @@ final class EquipmentZonesTest {
                         .limit(partition == 0 ? NAMES.size() : 0)
                         .map(EquipmentZonesTest::createRecord)
                         .toArray(byte[][]::new);
-                owner.candidates.onReplicaReady(partition, reader -> reader.readState(0, records, Map.of()));
+                owner.candidates.onReplicaReady(partition, reader -> reader.readState(0, () -> records, Map.of()));
             }
             var call = GatewayModel.startCall(
                     cluster.network.createChannels(new SimulatedProcess(simulation, 0)),

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.simulation.Simulation;
+import com.google.common.base.Suppliers;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -243,9 +244,9 @@ final class FleetModel {
                 partition.id,
                 reader -> reader.readState(
                         partition.states.size() - 1,
-                        Arrays.stream(partition.states.getLast())
+                        Suppliers.ofInstance(Arrays.stream(partition.states.getLast())
                                 .map(truck -> truck == null ? null : truck.toRecord())
-                                .toArray(byte[][]::new),
+                                .toArray(byte[][]::new)),
                         Map.of()));
     }
 

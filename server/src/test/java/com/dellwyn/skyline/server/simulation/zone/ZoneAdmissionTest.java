@@ -60,7 +60,7 @@ final class ZoneAdmissionTest {
         byte[][] records = IntStream.range(0, NAME_COUNT * TRUCKS_PER_NAME)
                 .mapToObj(slot -> createRecord(slot, random))
                 .toArray(byte[][]::new);
-        node.candidates.onReplicaReady(0, reader -> reader.readState(0, records, Map.of()));
+        node.candidates.onReplicaReady(0, reader -> reader.readState(0, () -> records, Map.of()));
         sendCommand(QueryCommand.newBuilder().setOpen(createOpening(0)));
         sendCommand(QueryCommand.newBuilder().setOpen(createOpening(1)));
         simulation.runFor(Duration.ofSeconds(3));
@@ -176,7 +176,7 @@ final class ZoneAdmissionTest {
                 .build());
         var _ = startNode(2, heapBytes);
         simulation.runFor(Duration.ofSeconds(6));
-        node.candidates.onReplicaReady(0, reader -> reader.readState(0, records, Map.of()));
+        node.candidates.onReplicaReady(0, reader -> reader.readState(0, () -> records, Map.of()));
         AtomicInteger maxMessageBytes = new AtomicInteger();
         network.setResponseFilter(message -> {
             if (message instanceof SealedBatches batches) {
