@@ -265,7 +265,16 @@ export class Watcher {
       this.#syncClock(connection);
       this.#queries.forEach((query) => query.sendCommands());
     };
-    socket.onmessage = (event) => this.#onFrame(connection, JSON.parse(event.data));
+    /** @type {number[]} */
+    let cut = [];
+    socket.onmessage = (event) => {
+      /** @type {WatchFrame} */
+      const frame = JSON.parse(event.data);
+      if (frame.cut_delta?.length) {
+        cut = frame.cut_delta.map((difference, partition) => (cut[partition] ?? 0) + difference);
+      }
+      this.#onFrame(connection, frame.cut_delta ? { ...frame, cut } : frame);
+    };
     socket.onerror = socket.onclose = () => {
       if (connection === this.#connection && !connection.isOpen) {
         void this.#checkAccess(url);

@@ -153,8 +153,12 @@ class Watcher:
             await socket.send_str(await commands.get())
 
     async def _read_frames(self, socket: aiohttp.ClientWebSocketResponse, url: str) -> None:
+        cut: list[int] = []
         while (message := await socket.receive()).type == aiohttp.WSMsgType.TEXT:
-            self._apply_frame(json.loads(message.data))
+            frame = json.loads(message.data)
+            if "cut_delta" in frame:
+                frame["cut"] = cut = [sum(pair) for pair in itertools.zip_longest(cut, frame["cut_delta"], fillvalue=0)]
+            self._apply_frame(frame)
         raise SkylineError("UNAVAILABLE", f"the connection to {url} closed")
 
     async def _run_timers(self, url: str) -> None:

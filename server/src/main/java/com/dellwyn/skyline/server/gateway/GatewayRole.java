@@ -9,7 +9,6 @@ import com.dellwyn.skyline.server.gateway.limit.PageReadQueue;
 import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
 import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
-import com.dellwyn.skyline.server.gateway.watch.Reachability;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
@@ -66,6 +65,7 @@ public final class GatewayRole implements AutoCloseable {
 
     /** Binds the port and starts serving. */
     public GatewayRole(
+            int nodeId,
             NodeRuntime runtime,
             GatewayOptions options,
             Fleet fleet,
@@ -87,6 +87,7 @@ public final class GatewayRole implements AutoCloseable {
         drain = new PortDrain(runtime);
         GatewayOptions.Limits limits = options.limits();
         queries = new QueryService(
+                nodeId,
                 runtime,
                 fleet,
                 channels,
@@ -198,7 +199,7 @@ public final class GatewayRole implements AutoCloseable {
     /** Returns none while a partition is unreachable, because its pending updates would fill the admission's window. */
     private ClusterBacklog getBacklog() {
         ClusterBacklog backlog = backlogs.getBacklog();
-        return queries.checkReachability() == Reachability.INCOMPLETE ? ClusterBacklog.NONE : backlog;
+        return queries.isEveryPartitionReachable() ? backlog : ClusterBacklog.NONE;
     }
 
     private Status checkReadiness() {

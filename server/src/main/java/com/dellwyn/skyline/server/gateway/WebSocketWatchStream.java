@@ -50,9 +50,10 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
     /** The answer to the latest ping, while the client does not read. */
     private @Nullable WebSocketFrame deferredPong;
 
-    private WebSocketWatchStream(QueryService queries, EventLoop eventLoop, SendQueue sendQueue) {
+    private WebSocketWatchStream(
+            QueryService queries, EventLoop eventLoop, SendQueue sendQueue, boolean sendsCutDeltas) {
         this.sendQueue = sendQueue;
-        this.session = queries.openSession(eventLoop, PlainEncoder.createForJson(), this);
+        this.session = queries.openSession(eventLoop, PlainEncoder.createForJson(sendsCutDeltas), this);
         var _ = output.whenComplete().whenCompleteAsync((_, _) -> session.close(), eventLoop);
     }
 
@@ -68,13 +69,30 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
                                         "/v1/watch requires a WebSocket upgrade; a proxy must pass on the Upgrade and Connection headers"))
                         .toHttpResponse())
                 .build();
-        return partialCommands.meterCommands(service, account -> new WholeLengthFields(account)::alignChunk);
+        HttpService checkedService = service.decorate((delegate, context, request) -> {
+            try {
+                var _ = requestsCutDeltas(context);
+            } catch (StatusRuntimeException e) {
+                return Errors.createResponse(e.getStatus()).toHttpResponse();
+            }
+            return delegate.serve(context, request);
+        });
+        return partialCommands.meterCommands(checkedService, account -> new WholeLengthFields(account)::alignChunk);
+    }
+
+    /** Throws INVALID_ARGUMENT for an unknown value of the parameter {@code cut}. */
+    private static boolean requestsCutDeltas(ServiceRequestContext context) {
+        String form = context.queryParams().get("cut", "whole");
+        if (!form.equals("whole") && !form.equals("delta")) {
+            throw Statuses.createInvalidArgument("cut is \"%s\", but must be whole or delta".formatted(form));
+        }
+        return form.equals("delta");
     }
 
     private static WebSocket startStream(QueryService queries, ServiceRequestContext context, WebSocket input) {
         EventLoop eventLoop = context.eventLoop().withoutContext();
-        WebSocketWatchStream stream =
-                new WebSocketWatchStream(queries, eventLoop, new SendQueue(context, queries::getMonotonicNs));
+        WebSocketWatchStream stream = new WebSocketWatchStream(
+                queries, eventLoop, new SendQueue(context, queries::getMonotonicNs), requestsCutDeltas(context));
         AccessControl.setStreamEnd(context, stream::endForToken);
         input.subscribe(stream, eventLoop);
         return stream.output;

@@ -123,6 +123,7 @@ final class Node implements AutoCloseable {
                     .filter(Roles::runsEngines)
                     .isPresent();
             GatewayRole gateway = gatewayResources.addResource(new GatewayRole(
+                    config.getNodeId(),
                     runtime,
                     gatewayOptions.fitEventLoops(runtime.getCoreCount(), runsEngines),
                     fleet,

@@ -32,6 +32,7 @@ class ClosingWriteTest implements ClientStream {
         MeterRegistry registry = new SimpleMeterRegistry();
         GatewayFixture.View view = new GatewayFixture.View(1, 0, List.of());
         try (QueryService queries = new QueryService(
+                GatewayFixture.NODE_ID,
                 SystemRuntime.INSTANCE,
                 new FakeFleet(),
                 (_, _) -> null,

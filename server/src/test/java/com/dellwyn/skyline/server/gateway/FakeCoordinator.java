@@ -34,6 +34,7 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
     final AtomicInteger detachedCount = new AtomicInteger();
     volatile boolean canResume;
     volatile boolean isSilent;
+    volatile boolean repliesToProbes = true;
 
     volatile Predicate<ZoneKey> coldZones = _ -> false;
 
@@ -120,6 +121,8 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
         private final Map<Long, ServedQuery> queries = new LinkedHashMap<>();
         private final Set<Long> closedKeys = new HashSet<>();
 
+        private boolean isNew = true;
+
         Stream(StreamObserver<ZoneFrames> responses) {
             this.responses = responses;
         }
@@ -128,6 +131,9 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
         public void onNext(QueryCommands commands) {
             synchronized (FakeCoordinator.this) {
                 commands.getCommandsList().forEach(this::applyCommand);
+                if (commands.getCommandsCount() == 0 && repliesToProbes && !isSilent && streams.contains(this)) {
+                    responses.onNext(ZoneFrames.getDefaultInstance());
+                }
             }
         }
 
@@ -205,7 +211,10 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
             });
             ZoneFrames.Builder message = ZoneFrames.newBuilder();
             frames.values().forEach(message::addFrames);
-            responses.onNext(message.build());
+            if (isNew || message.getFramesCount() > 0) {
+                responses.onNext(message.build());
+            }
+            isNew = false;
         }
 
         private QueryDelta.Builder createDelta(ServedQuery query) {

@@ -126,6 +126,7 @@ final class FanOutBenchmark extends CoordinatorGrpc.CoordinatorImplBase {
         GatewayFixture.View view = new GatewayFixture.View(1, 0, List.of(0), PARTITION_COUNT);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         GatewayRole gateway = new GatewayRole(
+                GatewayFixture.NODE_ID,
                 SystemRuntime.INSTANCE,
                 GatewayOptions.createPlaintext(GatewayFixture.HOST, 0),
                 fleet,

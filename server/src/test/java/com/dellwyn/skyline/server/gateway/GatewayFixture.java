@@ -50,6 +50,7 @@ import org.awaitility.core.ThrowingRunnable;
 /** A gateway on a loopback port, with a fake fleet and two fake coordinators on ports of their own. */
 final class GatewayFixture implements AutoCloseable {
     static final String HOST = "127.0.0.1";
+    static final int NODE_ID = 100;
 
     /** Splits each cube face at v = {@code splitV}. On face 0, v is about 0 at latitude 39. */
     record View(long version, double splitV, List<Integer> nodeIds, int partitionCount, int evaluatorCount)
@@ -126,6 +127,8 @@ final class GatewayFixture implements AutoCloseable {
     /** The token of the stubs and watch clients that are created from now on. */
     String token;
 
+    String watchPath = "/v1/watch";
+    volatile int unreachableNodeId = -1;
     volatile View view = new View(1, 0, List.of(0, 1));
 
     private final ScheduledExecutorService publisher = Executors.newSingleThreadScheduledExecutor();
@@ -147,6 +150,7 @@ final class GatewayFixture implements AutoCloseable {
             var _ = publisher.scheduleWithFixedDelay(coordinator::publishFrames, 0, 10, TimeUnit.MILLISECONDS);
         }
         gateway = new GatewayRole(
+                NODE_ID,
                 runtime,
                 options,
                 fleet,
@@ -158,7 +162,9 @@ final class GatewayFixture implements AutoCloseable {
 
                     @Override
                     public Liveness getLiveness() {
-                        return nodeId -> nodeId < coordinators.size() && coordinators.get(nodeId).isSilent;
+                        return nodeId -> nodeId < coordinators.size()
+                                ? coordinators.get(nodeId).isSilent
+                                : nodeId == unreachableNodeId;
                     }
                 },
                 () -> view,

@@ -84,7 +84,7 @@ final class WatchClient {
                 webSocket = fixture.httpClient
                         .newWebSocketBuilder()
                         .header("Authorization", "Bearer " + fixture.token)
-                        .buildAsync(fixture.createUri("ws", "/v1/watch"), new TextListener())
+                        .buildAsync(fixture.createUri("ws", fixture.watchPath), new TextListener())
                         .join();
             case GRPC -> fixture.createAsyncStub().watch(createObserver(this::onFrame));
             case GRPC_PACKED -> fixture.createAsyncStub().watchPacked(createObserver(this::onPackedFrames));
@@ -215,6 +215,9 @@ final class WatchClient {
         if (frame.hasError()) {
             errors.add(frame.getError());
         }
+        for (int partition = 0; partition < frame.getCutDeltaCount(); partition++) {
+            packedCut[partition] += frame.getCutDelta(partition);
+        }
         for (Answer answer : frame.getAnswersList()) {
             List<String> removals = answer.getRemovalsList();
             assertThat(answer.getUpsertsList()).noneMatch(member -> removals.contains(member.getTruckId()));
@@ -223,7 +226,7 @@ final class WatchClient {
                     answer.getRevision(),
                     answer.getReset(),
                     answer.getResumeToken(),
-                    frame.getCut(0),
+                    frame.getCutCount() > 0 ? frame.getCut(0) : packedCut[0],
                     frame.getStale(),
                     members -> {
                         removals.forEach(members::remove);

@@ -63,6 +63,29 @@ class WatchFaultTest {
     }
 
     @Test
+    void reportsAnUnconfirmedPartitionOnlyIfTheGatewayIsNotJustSaturated() {
+        WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
+        HeldAnswer held = client.subscribe("q", 45);
+        client.waitUntilCurrent();
+        fleet.isPartitionOneReachable = false;
+        waitUntilAsserted(() -> assertThat(held.isStale).isTrue());
+        waitUntilReachability("unsettled");
+
+        fixture.unreachableNodeId = FakeFleet.LEADER_NODE_ID;
+        waitUntilReachability("incomplete");
+        fixture.unreachableNodeId = -1;
+        waitUntilReachability("unsettled");
+
+        preferred.repliesToProbes = false;
+        waitUntilReachability("incomplete");
+    }
+
+    private void waitUntilReachability(String expected) {
+        waitUntilAsserted(
+                () -> assertThat(fixture.sendRequest("/reachz", null).body()).isEqualTo(expected + "\n"));
+    }
+
+    @Test
     void staysWithTheOnlyEvaluatorWhileItLags() {
         WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
         HeldAnswer held = client.subscribe("q", 45);

@@ -14,6 +14,7 @@ import com.dellwyn.skyline.server.proto.OpenQuery;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -238,5 +239,25 @@ class WatchTest {
         waitUntilAsserted(() -> assertThat(clients).allMatch(client -> client.isEnded));
         // 800 queries take 400 ms. A slow machine can only delay the last stream's end.
         assertThat(clients).anyMatch(client -> client.endNanos - startNanos >= TimeUnit.MILLISECONDS.toNanos(200));
+    }
+
+    /** The large answer gets a fragmented frame of its own. */
+    @Test
+    void sendsCutsAsDifferencesOnRequest() throws Exception {
+        assertThat(fixture.sendRequest("/v1/watch?cut=small", null).body()).contains("must be whole or delta");
+        fixture.watchPath = "/v1/watch?cut=delta";
+        WatchClient client = new WatchClient(fixture, Transport.WEB_SOCKET);
+        client.subscribe("north", 45);
+        client.subscribe("south", 30);
+        client.waitUntilCurrent();
+
+        for (int truckCount : List.of(1, 2_000, 2)) {
+            fixture.fleet.commitChanges(IntStream.range(0, truckCount)
+                    .boxed()
+                    .collect(Collectors.toMap("%060d"::formatted, _ -> 1.0 / (1 + truckCount % 3))));
+            client.waitUntilCurrent();
+        }
+
+        assertThat(client.texts).allMatch(text -> text.startsWith("{\"cut_delta\":["));
     }
 }

@@ -87,7 +87,7 @@ final class ClusterNode {
         network.startServer(process, services);
         agent.start();
         agent.getJoined().join();
-        gateway = new SimulatedGateway(environment, views, agent.getAdmin());
+        gateway = new SimulatedGateway(process.getNodeId(), environment, views, agent.getAdmin());
         services.add(gateway);
         network.startServer(process, services);
     }

@@ -12,15 +12,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds each single fault to its {@link FaultTarget}. */
 final class FailoverTargetTest {
-    /** An expected failure ends at its first failing seed. The others keep it failing when a change shifts the draws. */
-    private static final int MAX_SEED_COUNT = 100;
 
     @ParameterizedTest
     @EnumSource(names = {"NONE", "KILL", "RESTART", "PAUSE", "SLOW_DISK", "UPGRADE"})
@@ -28,34 +24,10 @@ final class FailoverTargetTest {
         assertTargetIsMet(kind, 1);
     }
 
-    @Test
-    @ExpectedToFail(value = "a slow node delays answers for over 2 s", withExceptions = AssertionError.class)
-    void slowNodeMeetsItsTarget() {
-        assertTargetIsMet(FaultKind.SLOW_NODE, MAX_SEED_COUNT);
-    }
-
-    @Test
-    @ExpectedToFail(value = "the loss of a site resets over 1% of the queries", withExceptions = AssertionError.class)
-    void siteLossMeetsItsTarget() {
-        assertTargetIsMet(FaultKind.SITE_LOSS, MAX_SEED_COUNT);
-    }
-
-    @Test
-    @ExpectedToFail(value = "a partition delays answers and resets queries", withExceptions = AssertionError.class)
-    void partitionMeetsItsTarget() {
-        assertTargetIsMet(FaultKind.PARTITION, MAX_SEED_COUNT);
-    }
-
-    @Test
-    @ExpectedToFail(value = "a one-way loss delays answers and resets queries", withExceptions = AssertionError.class)
-    void oneWayPartitionMeetsItsTarget() {
-        assertTargetIsMet(FaultKind.ONE_WAY_PARTITION, MAX_SEED_COUNT);
-    }
-
-    @Test
-    @ExpectedToFail(value = "a link loss delays answers and resets queries", withExceptions = AssertionError.class)
-    void linkLossMeetsItsTarget() {
-        assertTargetIsMet(FaultKind.LINK_LOSS, MAX_SEED_COUNT);
+    @ParameterizedTest
+    @EnumSource(names = {"SLOW_NODE", "SITE_LOSS", "PARTITION", "ONE_WAY_PARTITION", "LINK_LOSS"})
+    void faultThatClosesNoConnectionMeetsItsTarget(FaultKind kind) {
+        assertTargetIsMet(kind, 2);
     }
 
     /** Prints the impact of the faults that the arguments name, for the seeds of {@code simulation.firstSeed} and {@code simulation.seedCount}. */
@@ -84,7 +56,7 @@ final class FailoverTargetTest {
         }
     }
 
-    /** A violation in the history is no {@link AssertionError}, so that no expected failure hides it. */
+    /** A violation in the history is an {@link IllegalStateException} that names the fault and the seed. */
     private static Impact measureImpact(long seed, FaultKind kind) {
         Violations violations = new Violations();
         AtomicReference<Impact> result = new AtomicReference<>();

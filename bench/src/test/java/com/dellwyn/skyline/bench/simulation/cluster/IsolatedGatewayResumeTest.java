@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No process ends here, and each outage is shorter than the 10 s for which a zone keeps its cuts. */
 final class IsolatedGatewayResumeTest {
@@ -45,7 +44,9 @@ final class IsolatedGatewayResumeTest {
 
     @Test
     void clientsThatLeaveAnIsolatedGatewayResume() {
-        runSeeds(seed -> runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME)));
+        runSeeds(
+                Integer.getInteger("simulation.seedCount", 24),
+                seed -> runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME)));
     }
 
     @Test
@@ -67,10 +68,6 @@ final class IsolatedGatewayResumeTest {
 
     /** Control moves the zones of the isolated node meanwhile. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "control moves the zones of an isolated node, and their new evaluators lack the cuts of its clients",
-            withExceptions = AssertionError.class)
     void clientsThatLeaveDuringALongIsolationResume() {
         runSeeds(
                 seed -> runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, LONG_ISOLATION_TIME)));
@@ -86,7 +83,11 @@ final class IsolatedGatewayResumeTest {
     }
 
     private static void runSeeds(LongConsumer scenario) {
-        LongStream.rangeClosed(1, SEED_COUNT).parallel().forEach(scenario);
+        runSeeds(SEED_COUNT, scenario);
+    }
+
+    private static void runSeeds(int seedCount, LongConsumer scenario) {
+        LongStream.rangeClosed(1, seedCount).parallel().forEach(scenario);
     }
 
     private static void runScenario(long seed, BiConsumer<Simulation, ClusterRun> faults) {

@@ -37,15 +37,16 @@ final class RecoveryFreshnessTest {
     private static final Duration COLD_LOAD_DURATION = Duration.ofMillis(5_500);
 
     /** A delayed load blocks a thread of the pool of the live zones, which a real one does not. */
-    private static final int CORE_COUNT = 8;
+    private static final int KILL_CORE_COUNT = 8;
 
     @AutoClose
     private final Simulation simulation = new Simulation(1);
 
-    private final ClusterRun run = new ClusterRun(
-            simulation, new ClusterSettings(3, 2, 600, 32, CORE_COUNT, 0, Duration.ofMillis(1)), new Violations());
+    private ClusterRun run;
 
-    private void startLoad(int evaluatorCount) {
+    private void startLoad(int evaluatorCount, int coreCount) {
+        run = new ClusterRun(
+                simulation, new ClusterSettings(3, 2, 600, 32, coreCount, 0, Duration.ofMillis(1)), new Violations());
         run.cluster.editSettings(settings -> settings.getPolicyBuilder().setZoneReplicas(evaluatorCount));
         run.startLoad(Duration.ofMillis(80));
         run.watchers.add(new WatchClient(run.clients, 1, 20, true));
@@ -54,7 +55,7 @@ final class RecoveryFreshnessTest {
 
     @Test
     void answersStayFreshAfterAKillHoweverLongALoadTakes() {
-        startLoad(2);
+        startLoad(2, KILL_CORE_COUNT);
         try (var _ = new ZoneDelay("enters LOADING", Duration.ofSeconds(15))) {
             run.cluster.machines.get(1).stop(false);
 
@@ -66,13 +67,13 @@ final class RecoveryFreshnessTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 15})
     void onlyEvaluatorIsReplacedByOneLoad(int loadSeconds) {
-        startLoad(1);
+        startLoad(1, KILL_CORE_COUNT);
         Duration loadDuration = Duration.ofSeconds(loadSeconds);
         try (var loads = new ZoneDelay("enters LOADING", loadDuration)) {
             run.cluster.machines.get(1).stop(false);
 
             Duration peakAge = measurePeakAge(loadDuration.plusSeconds(10));
-            assertThat(peakAge).isBetween(loadDuration.minusMillis(100), loadDuration.plusSeconds(1));
+            assertThat(peakAge).isBetween(loadDuration.minusMillis(100), loadDuration.plusMillis(500));
             assertThat(loads.zoneNames).isNotEmpty().doesNotHaveDuplicates();
         }
         run.checkHistory(true);
@@ -83,7 +84,7 @@ final class RecoveryFreshnessTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void isolatedNodeLoadsNoFallbackZone(int evaluatorCount) {
-        startLoad(evaluatorCount);
+        startLoad(evaluatorCount, 2);
         run.watchers.add(new WatchClient(run.clients, 2, 20, true));
         simulation.runFor(Duration.ofSeconds(2));
         double zoneCount = run.cluster.getNode(2).getGaugeValue("skyline.zones");
@@ -104,7 +105,7 @@ final class RecoveryFreshnessTest {
 
     @Test
     void answersAreFreshAfterARejoinWithInstantLoads() {
-        startLoad(2);
+        startLoad(2, 2);
         assertThat(measureAgeAfterRejoin(Duration.ZERO)).isLessThan(PROMISED_AGE);
     }
 
@@ -113,14 +114,14 @@ final class RecoveryFreshnessTest {
             value = "restarted nodes rejoin before their zones have loaded",
             withExceptions = AssertionError.class)
     void answersAreFreshAfterARejoinWithColdLoads() {
-        startLoad(2);
+        startLoad(2, 2);
         assertThat(measureAgeAfterRejoin(COLD_LOAD_DURATION)).isLessThan(PROMISED_AGE);
     }
 
     /** Behind a load balancer, clients reach only ready gateways, so no stale query delays the readiness. */
     @Test
     void answersAreFreshOnceAllNodesAreReadyIfClientsConnectOnlyThen() {
-        startLoad(2);
+        startLoad(2, 2);
         try (var _ = new ZoneDelay("enters LOADING", COLD_LOAD_DURATION)) {
             run.watchers.forEach(watcher -> watcher.setOffline(true));
             restartAllNodes(ClusterNode::isReady);
@@ -132,7 +133,7 @@ final class RecoveryFreshnessTest {
 
     @Test
     void nodesBecomeReadyIfTheirZonesNeverLoad() {
-        startLoad(2);
+        startLoad(2, 2);
         try (var _ = new ZoneDelay("enters LOADING", Duration.ofHours(1))) {
             run.stopLoad();
             run.watchers.forEach(WatchClient::stop);

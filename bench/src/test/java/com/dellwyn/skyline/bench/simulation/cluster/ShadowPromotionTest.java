@@ -4,22 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.Violations;
-import com.dellwyn.skyline.bench.measure.Cuts;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.SealedBatches;
-import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.Simulation;
-import com.google.common.primitives.Longs;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -28,11 +25,16 @@ final class ShadowPromotionTest {
     private static final int NODE_COUNT = 3;
     private static final int MAX_SEED_COUNT = 10;
 
+    /** Gets each opening that names a held answer. */
+    private interface Editor {
+        void editOpening(OpenQuery.Builder open, List<Long> latestCut);
+    }
+
     @Test
     void promotionsFromEarlierCutsStayExact() {
         AtomicInteger patchCount = new AtomicInteger();
         List<String> failures = SeedRunner.findViolations(3, 3, simulation -> {
-            Violations violations = runPromotions(simulation, open -> {
+            Violations violations = runPromotions(simulation, (open, _) -> {
                 patchCount.addAndGet(open.getHeld().getLaterChanges().isEmpty() ? 0 : 1);
             });
             assertThat(violations.getDescriptions()).isEmpty();
@@ -42,27 +44,20 @@ final class ShadowPromotionTest {
         assertThat(patchCount).hasValueGreaterThan(10);
     }
 
-    /** The gateway names the latest cut that any of its clients holds. */
+    /** The gateway names the latest cut that an evaluator has sent, which its client may not have got. */
     @Test
     void detectsAPromotionAtAWrongCut() {
-        Map<ZoneKey, List<Long>> latestCuts = new HashMap<>();
-        assertDefectIsDetected(open -> {
-            List<Long> cut = latestCuts.merge(
-                    open.getZone(),
-                    open.getMinCutList(),
-                    (known, given) ->
-                            Cuts.includesCut(Longs.toArray(given), Longs.toArray(known)) ? List.copyOf(given) : known);
-            open.getHeldBuilder().clearLaterChanges().clearCut().addAllCut(cut);
-        });
+        assertDefectIsDetected((open, latestCut) ->
+                open.getHeldBuilder().clearLaterChanges().clearCut().addAllCut(latestCut));
     }
 
     /** Only a truck that changes back within the skipped cuts is then wrong. */
     @Test
     void detectsAPromotionThatOmitsTheLaterChanges() {
-        assertDefectIsDetected(open -> open.getHeldBuilder().clearLaterChanges());
+        assertDefectIsDetected((open, _) -> open.getHeldBuilder().clearLaterChanges());
     }
 
-    private static void assertDefectIsDetected(Consumer<OpenQuery.Builder> defect) {
+    private static void assertDefectIsDetected(Editor defect) {
         Set<Promise> violatedPromises = new HashSet<>();
         for (long seed = 1; seed <= MAX_SEED_COUNT && violatedPromises.isEmpty(); seed++) {
             SeedRunner.runSeed(
@@ -73,14 +68,21 @@ final class ShadowPromotionTest {
         assertThat(violatedPromises).containsExactly(Promise.EXACTNESS);
     }
 
-    /** {@code editor} gets each opening that names a held answer. */
-    private static Violations runPromotions(Simulation simulation, Consumer<OpenQuery.Builder> editor) {
+    private static Violations runPromotions(Simulation simulation, Editor editor) {
         Violations violations = new Violations();
         ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(NODE_COUNT), violations);
         run.startLoad(Duration.ofMillis(40), 20, 1);
         simulation.runFor(Duration.ofSeconds(4));
-        run.cluster.network.setRequestFilter(
-                message -> message instanceof QueryCommands commands ? editOpenings(commands, editor) : message);
+        AtomicReference<List<Long>> latestCut = new AtomicReference<>(List.of());
+        run.cluster.network.setResponseFilter(message -> {
+            if (message instanceof ZoneFrames frames) {
+                frames.getFramesList().forEach(frame -> latestCut.set(frame.getCutList()));
+            }
+            return message;
+        });
+        run.cluster.network.setRequestFilter(message -> message instanceof QueryCommands commands
+                ? editOpenings(commands, open -> editor.editOpening(open, latestCut.get()))
+                : message);
         // The batches behind a delayed one arrive together, so that one tick merges their epochs.
         run.cluster.network.setResponseDelay(message ->
                 Duration.ofMillis(message instanceof SealedBatches && simulation.drawBoolean(0.1) ? 150 : 0));

@@ -55,7 +55,7 @@ final class SimulatedGateway extends SkylineGrpc.SkylineImplBase {
     private final QueryService queries;
     private int streamCount;
 
-    SimulatedGateway(NodeEnvironment environment, ViewStore views, ClusterAdmin admin) {
+    SimulatedGateway(int nodeId, NodeEnvironment environment, ViewStore views, ClusterAdmin admin) {
         this.admin = admin;
         runtime = environment.runtime();
         fleet = new FleetClient(environment.channels(), views, admin::getClusterLoad, environment.registry(), runtime);
@@ -64,6 +64,7 @@ final class SimulatedGateway extends SkylineGrpc.SkylineImplBase {
                 .toList();
         GatewayOptions.Limits limits = GatewayOptions.Limits.DEFAULT;
         queries = new QueryService(
+                nodeId,
                 runtime,
                 fleet,
                 environment.channels(),

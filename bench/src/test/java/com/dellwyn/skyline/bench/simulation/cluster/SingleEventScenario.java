@@ -63,6 +63,8 @@ final class SingleEventScenario {
     /** Each changes one simplification of the scenario. */
     enum Option {
 
+        /** Each zone has one evaluator. */
+        SINGLE_EVALUATOR,
         /** The event follows a change of the zone map within 500 ms, if the map changes in the first 12 s. */
         INJECT_AT_ZONE_CHANGE,
 
@@ -104,6 +106,9 @@ final class SingleEventScenario {
                 1,
                 simulation.drawDuration(0.2, 2));
         run = new ClusterRun(simulation, settings, violations);
+        if (this.options.contains(Option.SINGLE_EVALUATOR)) {
+            run.cluster.editSettings(node -> node.getPolicyBuilder().setZoneReplicas(1));
+        }
     }
 
     void runPhases() {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bounds the age of answers while one node is short of CPU time, or its links are delayed. */
 final class SlowNodeFreshnessTest {
@@ -48,9 +47,6 @@ final class SlowNodeFreshnessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "every cut waits for a slow node until it has lagged for 10 s and its work has moved",
-            withExceptions = AssertionError.class)
     void answersStayFreshWhileOneNodeBecomesSlow() {
         run.watchers.forEach(watcher -> watcher.avoidGateways(Set.of(2)));
         simulation.runFor(Duration.ofSeconds(1));

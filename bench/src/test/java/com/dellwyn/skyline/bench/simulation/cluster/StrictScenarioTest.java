@@ -10,14 +10,13 @@ import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs scenarios without the exemptions of {@link ClusterSimulationTest}. */
 final class StrictScenarioTest {
-    private static final int SEED_COUNT = 6;
 
     @ParameterizedTest
     @EnumSource(names = {"ISOLATION", "INBOUND_LOSS", "LINK_LOSS"})
@@ -39,17 +38,25 @@ final class StrictScenarioTest {
         }
     }
 
-    @Test
-    void isolationResetsNoQuery() {
-        assertNoResets(Kind.ISOLATION);
+    /** The zones split early in a run, and the event moves them. */
+    @ParameterizedTest
+    @EnumSource(names = {"RESTART", "DRAIN", "ADD"})
+    void plannedChangesOfOnlyEvaluatorsResetNoQuery(Kind kind) {
+        LongStream.rangeClosed(1, 2)
+                .parallel()
+                .forEach(seed -> assertThat(findViolations(seed, kind, Option.SINGLE_EVALUATOR))
+                        .as("seed %d", seed)
+                        .isEmpty());
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a client of the killed gateway can hold a cut that only that node has published",
-            withExceptions = AssertionError.class)
+    void isolationResetsNoQuery() {
+        assertNoResets(24, Kind.ISOLATION);
+    }
+
+    @Test
     void killAfterAZoneChangeResetsNoQuery() {
-        assertNoResets(Kind.KILL, Option.INJECT_AT_ZONE_CHANGE);
+        assertNoResets(6, Kind.KILL, Option.INJECT_AT_ZONE_CHANGE);
     }
 
     @Test
@@ -75,12 +82,13 @@ final class StrictScenarioTest {
         run.checkHistory(false);
     }
 
-    private static void assertNoResets(Kind kind, Option... options) {
-        for (long seed = 1; seed <= SEED_COUNT; seed++) {
-            assertThat(findViolations(seed, kind, options))
-                    .as("seed %d", seed)
-                    .noneMatch(violation -> violation.contains("a reset of"));
-        }
+    private static void assertNoResets(int seedCount, Kind kind, Option... options) {
+        assertThat(SeedRunner.findViolations(seedCount, 4, simulation -> {
+                    Violations violations = new Violations();
+                    new SingleEventScenario(simulation, kind, violations, options).runPhases();
+                    assertThat(violations.getDescriptions()).noneMatch(violation -> violation.contains("a reset of"));
+                }))
+                .isEmpty();
     }
 
     private static List<String> findViolations(long seed, Kind kind, Option... options) {

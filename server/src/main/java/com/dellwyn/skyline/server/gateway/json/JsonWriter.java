@@ -54,8 +54,9 @@ public final class JsonWriter {
 
     /** Writes the fields of {@code frame} up to the value of its answers. */
     static void writeFrameStart(JsonGenerator json, WatchFrame frame) throws IOException {
-        json.writeFieldName("cut");
-        writeValue(json, frame.getCutList());
+        boolean hasCut = frame.getCutCount() > 0;
+        json.writeFieldName(hasCut ? "cut" : "cut_delta");
+        writeValue(json, hasCut ? frame.getCutList() : frame.getCutDeltaList());
         json.writeFieldName("answers");
     }
 

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
@@ -74,6 +75,8 @@ final class CoordinatorLink {
         this.router = router;
         this.services = services;
         this.eventLoop = eventLoop;
+        hasFailed = services.channels().getLiveness().isUnreachable(nodeId);
+        failureNs = services.getMonotonicNs();
         connect();
     }
 
@@ -99,12 +102,18 @@ final class CoordinatorLink {
         return services.runtime().getTickSchedule().ageAllowance().toNanos();
     }
 
+    /** Returns whether the coordinator is likely to fail or to be isolated together with this gateway. */
+    boolean isInGatewaysLane() {
+        ClusterView view = services.views().get();
+        return view.getLane(nodeId) == view.getLane(services.nodeId());
+    }
+
     /** Returns how long this link has had no opening. */
     long getIdleNanos() {
         return idleNanos;
     }
 
-    /** {@link #startSource} or {@link #startShadow} must follow. */
+    /** {@link #startSource} must follow. */
     Opening addOpening(Query query, ZoneKey zone) {
         OpeningWindow window = windows.computeIfAbsent(zone, OpeningWindow::new);
         Opening opening = new Opening(nextKey++, query, this, window);
@@ -125,11 +134,11 @@ final class CoordinatorLink {
     }
 
     /** A shadow has no first answer, so it does not wait in its window. */
-    void startShadow(Opening opening) {
-        Query query = opening.query;
+    Opening addShadow(Query query, ZoneKey zone, int revision, QueryDefinition definition) {
+        Opening opening = addOpening(query, zone);
         sendCommand(QueryCommand.newBuilder()
-                .setOpen(requestRevision(opening, query.getShadowedRevision(), query.getShadowedDefinition())
-                        .setIsShadow(true)));
+                .setOpen(requestRevision(opening, revision, definition).setIsShadow(true)));
+        return opening;
     }
 
     void demoteSource(Opening opening) {
@@ -284,7 +293,7 @@ final class CoordinatorLink {
             router.onOpeningLost(opening);
         } else if (!delta.getRefusal().isEmpty()) {
             if (opening.isShadow()) {
-                router.onShadowRefused(opening.query);
+                router.onShadowRefused(opening);
             } else {
                 opening.query.onRefusal(delta.getRefusal());
             }
@@ -427,6 +436,9 @@ final class CoordinatorLink {
                 hasFailed = false;
                 isFailureConfirmed = false;
                 router.invalidateRoutes();
+            }
+            if (message.getFramesCount() == 0 && nodeId != services.nodeId()) {
+                services.readiness().onProbeReply(services.getMonotonicNs());
             }
             message.getFramesList().forEach(CoordinatorLink.this::onFrame);
             // Each request wakes the transport's thread, so requests are batched. gRPC delivers messages in one task

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.gateway.watch;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -13,9 +14,13 @@ final class Evaluators {
     private final ClusterView.ZoneRoute route;
     private final IntFunction<CoordinatorLink> linksByNodeId;
 
-    /** In the order of the route. */
+    /** The preferred one first. */
     private final List<CoordinatorLink> links = new ArrayList<>(2);
 
+    /**
+     * An evaluator in the gateway's lane comes last. If both failed together, the clients would hold cuts that the other
+     * evaluator may have skipped.
+     */
     Evaluators(ClusterView.ZoneRoute route, IntFunction<CoordinatorLink> linksByNodeId) {
         this.route = route;
         this.linksByNodeId = linksByNodeId;
@@ -25,6 +30,7 @@ final class Evaluators {
                 links.add(link);
             }
         }
+        links.sort(Comparator.comparing(CoordinatorLink::isInGatewaysLane));
     }
 
     ZoneKey getZone() {
@@ -39,6 +45,14 @@ final class Evaluators {
     boolean isCurrent(CoordinatorLink link) {
         ZoneProgress progress = link.getProgressByZone().get(route.zone());
         return progress != null && !progress.isLagging();
+    }
+
+    /** Returns whether {@code link} is in the gateway's lane, and the other evaluator is not and may be healthy. */
+    boolean mayBeIsolated(CoordinatorLink link) {
+        return link.isInGatewaysLane()
+                && route.evaluatorIds().stream()
+                        .map(linksByNodeId::apply)
+                        .anyMatch(other -> !other.isInGatewaysLane() && !other.isFailureConfirmed());
     }
 
     /** Returns the evaluator that should have the sources while all keep up, or null if none is reachable. */
@@ -66,6 +80,12 @@ final class Evaluators {
         for (CoordinatorLink link : links) {
             if (link.nodeId == heldEvaluatorId) {
                 return link;
+            }
+        }
+        for (int nodeId : route.evaluatorIds()) {
+            // The first evaluator has outlasted the one that is gone. Its replacement lacks the client's cut.
+            if (heldEvaluatorId >= 0 && links.contains(linksByNodeId.apply(nodeId))) {
+                return linksByNodeId.apply(nodeId);
             }
         }
         if (!links.isEmpty()) {

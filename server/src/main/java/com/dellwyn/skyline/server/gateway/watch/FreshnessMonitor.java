@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,14 +163,18 @@ final class FreshnessMonitor {
     }
 
     /** Returns whether each partition has answered a probe that was sent within the last {@code maxAgeNanos}. */
-    synchronized boolean isEveryPartitionConfirmedWithin(long maxAgeNanos) {
-        long nowNanos = nanoClock.getAsLong();
-        return probes.stream()
-                .filter(probe -> nowNanos - probe.sentNanos() < maxAgeNanos)
-                .map(Probe::confirmed)
-                .reduce(Cut::uniteWith)
-                .filter(Cut::isFullyConfirmed)
-                .isPresent();
+    boolean isEveryPartitionConfirmedWithin(long maxAgeNanos) {
+        Cut confirmed = uniteProbes(maxAgeNanos);
+        return confirmed != null && confirmed.isFullyConfirmed();
+    }
+
+    /** Returns those of {@code partitionCount} partitions that have answered no valid probe. */
+    List<Integer> listUnconfirmedPartitions(int partitionCount) {
+        Cut confirmed = uniteProbes(VALIDITY_NANOS);
+        return IntStream.range(0, partitionCount)
+                .filter(partition -> confirmed == null || confirmed.getSequence(partition) == Cut.UNCONFIRMED)
+                .boxed()
+                .toList();
     }
 
     boolean isStale(Cut cut) {
@@ -204,6 +209,15 @@ final class FreshnessMonitor {
             }
         }
         return VALIDITY_NANOS;
+    }
+
+    private synchronized @Nullable Cut uniteProbes(long maxAgeNanos) {
+        long nowNanos = nanoClock.getAsLong();
+        return probes.stream()
+                .filter(probe -> nowNanos - probe.sentNanos() < maxAgeNanos)
+                .map(Probe::confirmed)
+                .reduce(Cut::uniteWith)
+                .orElse(null);
     }
 
     /** Returns whether the gateway was idle. */

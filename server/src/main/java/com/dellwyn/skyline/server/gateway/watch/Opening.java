@@ -26,6 +26,9 @@ final class Opening {
     /** Whether this is a source that has had its first delta. */
     boolean isStreaming;
 
+    /** Whether this source may be cut off from the cluster together with the gateway, while the other evaluator is not. */
+    boolean mayBeIsolated;
+
     /** The latest revision sent to the coordinator, or 0 while a new opening waits in its window. */
     int requestedRevision;
 
@@ -54,7 +57,7 @@ final class Opening {
     }
 
     boolean isShadow() {
-        return query.shadow == this;
+        return query.shadow == this || query.nextShadow == this;
     }
 
     /** Returns whether the evaluator has answered, and no other evaluator of its zone is ahead. */

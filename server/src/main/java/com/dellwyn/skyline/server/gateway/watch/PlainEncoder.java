@@ -35,18 +35,23 @@ public final class PlainEncoder extends MessageEncoder {
     /** The bytes of a message that follow its flag. */
     private final int trailingByteCount;
 
-    private PlainEncoder(Function<WatchFrame, byte[]> serializer, FlagFormat format, int trailingByteCount) {
+    private final boolean sendsCutDeltas;
+    private Cut previousCut = Cut.EMPTY;
+
+    private PlainEncoder(
+            Function<WatchFrame, byte[]> serializer, FlagFormat format, int trailingByteCount, boolean sendsCutDeltas) {
+        this.sendsCutDeltas = sendsCutDeltas;
         this.serializer = serializer;
         this.format = format;
         this.trailingByteCount = trailingByteCount;
     }
 
     public static PlainEncoder createForGrpc() {
-        return new PlainEncoder(PlainEncoder::serializeForGrpc, FlagFormat.PROTOBUF, 0);
+        return new PlainEncoder(PlainEncoder::serializeForGrpc, FlagFormat.PROTOBUF, 0, false);
     }
 
-    public static PlainEncoder createForJson() {
-        return new PlainEncoder(JsonWriter::encodeMessage, FlagFormat.JSON, "}".length());
+    public static PlainEncoder createForJson(boolean sendsCutDeltas) {
+        return new PlainEncoder(JsonWriter::encodeMessage, FlagFormat.JSON, "}".length(), sendsCutDeltas);
     }
 
     @Override
@@ -57,10 +62,7 @@ public final class PlainEncoder extends MessageEncoder {
             output.accept(new OutboundMessage(bytes, format, List.of()));
         }
         for (FrameBatch.Frame frame : batch.getFrames()) {
-            WatchFrame.Builder header =
-                    WatchFrame.newBuilder().addAllCut(frame.cut().toList());
-            batch.getSentAtMs().ifPresent(header::setSentAtMs);
-            encodeAnswers(header.build(), frame, output);
+            encodeAnswers(batch, frame, output);
         }
     }
 
@@ -94,9 +96,9 @@ public final class PlainEncoder extends MessageEncoder {
     }
 
     /** A large answer in JSON gets a frame of its own, after the others. A gRPC message needs its length first. */
-    private void encodeAnswers(WatchFrame header, FrameBatch.Frame frame, Consumer<OutboundMessage> output) {
+    private void encodeAnswers(FrameBatch batch, FrameBatch.Frame frame, Consumer<OutboundMessage> output) {
         List<PackedAnswer> largeAnswers = new ArrayList<>();
-        WatchFrame.Builder builder = header.toBuilder();
+        List<Answer> answers = new ArrayList<>();
         int byteCount = 0;
         for (PackedAnswer packed : frame.answers()) {
             if (format == FlagFormat.JSON && packed.getChanges().size() > FragmentedFrame.FRAGMENT_BYTES) {
@@ -105,23 +107,38 @@ public final class PlainEncoder extends MessageEncoder {
             }
             Answer answer = expandAnswer(packed);
             if (byteCount > 0 && byteCount + answer.getSerializedSize() > FRAME_SPLIT_BYTES) {
-                output.accept(createMessage(serializer.apply(builder.build()), frame.cut()));
-                builder.clearAnswers();
+                output.accept(createMessage(serializer.apply(createFrame(batch, frame.cut(), answers)), frame.cut()));
+                answers.clear();
                 byteCount = 0;
             }
-            builder.addAnswers(answer);
+            answers.add(answer);
             byteCount += answer.getSerializedSize();
         }
-        if (builder.getAnswersCount() > 0) {
-            output.accept(createMessage(serializer.apply(builder.build()), frame.cut()));
+        if (!answers.isEmpty()) {
+            output.accept(createMessage(serializer.apply(createFrame(batch, frame.cut(), answers)), frame.cut()));
         }
         Cut cut = frame.cut();
         for (PackedAnswer packed : largeAnswers) {
             WatchFrame emptyFrame =
-                    header.toBuilder().addAnswers(copyHeader(packed)).build();
+                    createFrame(batch, cut, List.of(copyHeader(packed).build()));
             output.accept(
                     new FragmentedFrame(emptyFrame, packed, bytes -> createMessage(bytes, cut)).encodeFirstFragment());
         }
+    }
+
+    /** Must be called in the order in which the frames are sent. */
+    private WatchFrame createFrame(FrameBatch batch, Cut cut, List<Answer> answers) {
+        WatchFrame.Builder frame = WatchFrame.newBuilder().addAllAnswers(answers);
+        batch.getSentAtMs().ifPresent(frame::setSentAtMs);
+        if (!sendsCutDeltas) {
+            frame.addAllCut(cut.toList());
+        } else if (!cut.hasSameSequences(previousCut)) {
+            for (int partition = 0; partition < cut.getPartitionCount(); partition++) {
+                frame.addCutDelta(cut.getSequence(partition) - previousCut.getSequence(partition));
+            }
+            previousCut = cut;
+        }
+        return frame.build();
     }
 
     /** {@code bytes} are the end of a frame. */

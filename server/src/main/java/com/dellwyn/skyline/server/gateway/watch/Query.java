@@ -29,6 +29,9 @@ final class Query {
     /** How long a first answer may wait for a fresh cut. */
     private static final long FIRST_ANSWER_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
+    /** The clients of an isolated gateway have left by then, also those that only react to stale frames. */
+    private static final long ISOLATION_HOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private static final int MIN_BACKLOG_LIMIT_BYTES = 64 << 10;
 
     /** A window of up to this many members is smaller than a usual answer without details. */
@@ -56,9 +59,13 @@ final class Query {
     @Nullable
     Opening source;
 
-    /** The opening that can become the source without a reset. Null while there is no source. */
+    /** The opening that can become the source without a reset. It logs the revision that the client holds. */
     @Nullable
     Opening shadow;
+
+    /** The shadow of a revision that the client does not hold yet. It logs from about the cut of that revision's first answer on. */
+    @Nullable
+    Opening nextShadow;
 
     private final WatchSession session;
     private final long createdNanos;
@@ -135,7 +142,7 @@ final class Query {
     @Nullable
     ResumePoint findShadowPoint() {
         ResumePoint held = createResumePoint();
-        return held == null || shadow == null || shadow.answeredRevision != sentRevision
+        return held == null || shadow == null
                 ? null
                 : shadow.findCommonPoint(
                         held, heldCut, source != null && source.answeredRevision == sentRevision ? source : null);
@@ -146,18 +153,19 @@ final class Query {
         return heldToken != null && heldToken.hasEvaluatorNodeId() ? heldToken.getEvaluatorNodeId() : -1;
     }
 
-    /** A shadow logs the revision that the client holds, because a promotion continues from that. */
-    int getShadowedRevision() {
-        return sentRevision > 0 ? sentRevision : revision;
+    /** Returns the revision that the client holds from this stream, or 0. */
+    int getSentRevision() {
+        return sentRevision;
     }
 
-    QueryDefinition getShadowedDefinition() {
-        return sentDefinition == null ? definition : sentDefinition;
+    @Nullable
+    QueryDefinition getSentDefinition() {
+        return sentDefinition;
     }
 
-    /** Returns whether the client has had an answer on this stream. */
-    boolean hasSentAnswer() {
-        return sentRevision > 0;
+    /** Returns false for a one-shot query. */
+    boolean isStanding() {
+        return preferredFirstCut == Cut.EMPTY;
     }
 
     /** Returns whether a zone has answered the latest revision on this stream. */
@@ -261,10 +269,12 @@ final class Query {
         isSuspended = false;
     }
 
-    void closeShadow() {
-        if (shadow != null) {
-            shadow.link.removeOpening(shadow, false);
-            shadow = null;
+    /** Closes {@code opening} if it is one of the shadows. */
+    void closeShadow(@Nullable Opening opening) {
+        if (opening != null && opening.isShadow()) {
+            opening.link.removeOpening(opening, false);
+            shadow = opening == shadow ? null : shadow;
+            nextShadow = opening == nextShadow ? null : nextShadow;
         }
     }
 
@@ -274,6 +284,7 @@ final class Query {
         Opening demoted = requireNonNull(source);
         ResumePoint point = findShadowPoint();
         discardPendingChanges();
+        closeShadow(nextShadow);
         source = promoted;
         // A delta that is still in flight could otherwise pass for the first one of a later promotion.
         if (keepsSource && demoted.isStreaming && demoted.requestedRevision == sentRevision) {
@@ -340,6 +351,14 @@ final class Query {
         if (!cut.covers(minCut) || minCut.isForeignTo(cut) || opening.answeredRevision < sentRevision) {
             return false;
         }
+        // An isolated node can publish a cut or two that no other has. The client could not resume from those
+        // elsewhere.
+        if (opening.mayBeIsolated
+                && nowNanos - opening.requestNanos < ISOLATION_HOLD_NANOS
+                && !requireNonNull(opening.progress).hasPassed(heldCut)
+                && !batch.getFreshness().isEveryPartitionConfirmedWithin(nowNanos - opening.requestNanos)) {
+            return false;
+        }
         if (sentRevision > 0 || nowNanos - firstDeltaNanos >= FIRST_ANSWER_HOLD_NANOS) {
             return true;
         }
@@ -362,7 +381,11 @@ final class Query {
             if (sentRevision != opening.answeredRevision) {
                 sentRevision = opening.answeredRevision;
                 sentDefinition = opening.answeredDefinition;
-                // The shadow must follow.
+                closeShadow(shadow);
+                if (nextShadow != null && nextShadow.requestedRevision == sentRevision) {
+                    shadow = nextShadow;
+                    nextShadow = null;
+                }
                 routingDueNs = nowNanos;
             }
             heldToken = ResumeTokens.createToken(requireNonNull(sentDefinition), shardHash).toBuilder()
@@ -386,6 +409,7 @@ final class Query {
     }
 
     private void removeOpenings(boolean isResumable) {
+        closeShadow(nextShadow);
         if (shadow != null) {
             shadow.link.removeOpening(shadow, isResumable);
             shadow = null;

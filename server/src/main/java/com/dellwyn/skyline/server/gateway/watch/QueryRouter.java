@@ -70,13 +70,15 @@ final class QueryRouter {
         }
         long nowNs = services.getMonotonicNs();
         Evaluators evaluators = findEvaluators(query);
-        int heldEvaluatorId = query.getHeldEvaluatorId();
-        if (query.source != null && !canKeepSource(query.source, evaluators, nowNs)) {
+        CoordinatorLink link = null;
+        if (query.source == null) {
+            link = evaluators.selectSourceLink(query.getHeldEvaluatorId());
+        } else if (!canKeepSource(query.source, evaluators, nowNs)) {
+            // The openings that close may be the only ones that show which evaluator is current.
+            link = evaluators.selectSourceLink(-1);
             replaceSource(query, priority);
-            heldEvaluatorId = -1;
         }
         if (query.source == null) {
-            CoordinatorLink link = evaluators.selectSourceLink(heldEvaluatorId);
             if (link == null) {
                 return;
             }
@@ -94,8 +96,11 @@ final class QueryRouter {
             scheduleSwap(query);
         }
         Opening source = Objects.requireNonNull(query.source);
-        updateShadow(source, evaluators, nowNs);
+        if (!source.isStreaming) {
+            source.mayBeIsolated = query.getSentRevision() > 0 && evaluators.mayBeIsolated(source.link);
+        }
         source.link.sendMoveIfDue(source);
+        updateShadows(source, evaluators, nowNs);
         if (!isSettled(source, evaluators)) {
             query.routingDueNs = nowNs;
         } else if (query.shadow == null && nowNs - query.shadowRetryNs < 0) {
@@ -105,8 +110,9 @@ final class QueryRouter {
         }
     }
 
-    void onShadowRefused(Query query) {
-        query.closeShadow();
+    void onShadowRefused(Opening shadow) {
+        Query query = shadow.query;
+        query.closeShadow(shadow);
         query.shadowRetryNs = services.getMonotonicNs() + SHADOW_RETRY_DELAY_NS;
         query.routingDueNs = query.shadowRetryNs;
     }
@@ -118,7 +124,7 @@ final class QueryRouter {
     /** Replaces an opening that its evaluator no longer has. */
     void onOpeningLost(Opening opening) {
         if (opening.isShadow()) {
-            opening.query.closeShadow();
+            opening.query.closeShadow(opening);
         } else if (opening == opening.query.source) {
             replaceSource(opening.query, OpeningWindow.Priority.BULK);
         }
@@ -171,7 +177,7 @@ final class QueryRouter {
 
     /** A source whose evaluator has not answered has nothing to lose, so it follows the route at once. */
     private static boolean canKeepSource(Opening source, Evaluators evaluators, long nowNs) {
-        if (source.progress != null) {
+        if (source.progress != null && (source.query.getSentRevision() > 0 || source.isCurrent())) {
             return evaluators.contains(source) || source.canAnswer(source.query.getDefinition());
         }
         if (!evaluators.contains(source)) {
@@ -202,7 +208,7 @@ final class QueryRouter {
         }
         if (source.progress.isLagging()) {
             long lagNs = source.progress.measureLagNs(shadow.progress, nowNs);
-            return lagNs >= MAX_LAG_NS || (lagNs > 0 && (!query.hasSentAnswer() || query.findShadowPoint() != null));
+            return lagNs >= MAX_LAG_NS || (lagNs > 0 && query.findShadowPoint() != null);
         }
         if (nowNs - query.relocationStartNs.orElse(nowNs) >= RELOCATION_TIMEOUT_NS) {
             return shadow.window.hasSpareCapacity();
@@ -218,24 +224,39 @@ final class QueryRouter {
                 && query.findShadowPoint() != null;
     }
 
-    private static void updateShadow(Opening source, Evaluators evaluators, long nowNs) {
+    private static void updateShadows(Opening source, Evaluators evaluators, long nowNs) {
         Query query = source.query;
-        Opening shadow = query.shadow;
-        if (shadow != null && evaluators.contains(shadow) && shadow.requestedRevision == query.getShadowedRevision()) {
+        // Moves are conflated, so the source's next answer may not be for the latest revision.
+        boolean isMoving = source.isStreaming && source.requestedRevision > query.getSentRevision();
+        int nextRevision = isMoving ? source.requestedRevision : query.getRevision();
+        if (query.shadow != null && !evaluators.contains(query.shadow)) {
+            query.closeShadow(query.shadow);
+        }
+        if (query.nextShadow != null
+                && !(evaluators.contains(query.nextShadow) && query.nextShadow.requestedRevision == nextRevision)) {
+            query.closeShadow(query.nextShadow);
+        }
+        CoordinatorLink link = evaluators.selectShadowLink(source);
+        if (link == null || nowNs - query.shadowRetryNs < 0) {
             return;
         }
-        query.closeShadow();
-        // Before the first answer, a shadow shows whether the other evaluator has loaded the zone.
-        boolean isNeeded = query.hasSentAnswer()
-                || (source.progress == null
-                        && nowNs - source.requestNanos >= FIRST_ANSWER_TIMEOUT_NS
-                        && !evaluators.isCurrent(source.link));
-        if (isNeeded && nowNs - query.shadowRetryNs >= 0) {
-            CoordinatorLink link = evaluators.selectShadowLink(source);
-            if (link != null && query.getShadowedDefinition().isAnsweredBy(evaluators.getZone())) {
-                query.shadow = link.addOpening(query, evaluators.getZone());
-                link.startShadow(query.shadow);
-            }
+        ZoneKey zone = evaluators.getZone();
+        QueryDefinition sentDefinition = query.getSentDefinition();
+        if (query.shadow == null && sentDefinition != null && sentDefinition.isAnsweredBy(zone)) {
+            query.shadow = link.addShadow(query, zone, query.getSentRevision(), sentDefinition);
+        }
+        // The other evaluator should load after the first answer, unless that is late. The shadow then shows whether it
+        // has.
+        boolean isNeeded = evaluators.isCurrent(link)
+                ? query.isStanding()
+                : !evaluators.isCurrent(source.link) && nowNs - source.requestNanos >= FIRST_ANSWER_TIMEOUT_NS;
+        QueryDefinition nextDefinition =
+                isMoving ? Objects.requireNonNull(source.requestedDefinition) : query.getDefinition();
+        if (query.nextShadow == null
+                && nextRevision > query.getSentRevision()
+                && isNeeded
+                && nextDefinition.isAnsweredBy(zone)) {
+            query.nextShadow = link.addShadow(query, zone, nextRevision, nextDefinition);
         }
     }
 
@@ -243,6 +264,7 @@ final class QueryRouter {
     private static boolean isSettled(Opening source, Evaluators evaluators) {
         Opening shadow = source.query.shadow;
         return source.isStreaming
+                && source.query.getSentRevision() > 0
                 && (shadow == null
                         || !shadow.isCurrent()
                         || (source.isCurrent()

@@ -38,11 +38,13 @@ public final class QueryService implements AutoCloseable {
     private final WatchServices services;
     private final Explainer explainer;
     private final Map<ScheduledExecutorService, WatchLoop> loops = new LinkedHashMap<>();
+
     private volatile boolean isClosed;
     private volatile boolean isClosing;
 
     /** {@code eventLoops} serve the client connections, with one thread each. */
     public QueryService(
+            int nodeId,
             NodeRuntime runtime,
             Fleet fleet,
             PeerChannels channels,
@@ -60,6 +62,7 @@ public final class QueryService implements AutoCloseable {
                 new FreshnessMonitor(fleet::confirmSequences, runtime::getMonotonicNs, suspensions::getSuspendedNanos);
         freshness.setCutOffCheck(fleet::isCutOff);
         this.services = new WatchServices(
+                nodeId,
                 runtime,
                 channels,
                 fleet,
@@ -125,7 +128,7 @@ public final class QueryService implements AutoCloseable {
         }
     }
 
-    /** Returns OK, or the reason why this gateway cannot keep the freshness promise yet. */
+    /** Returns OK, or the reason why this gateway cannot keep the freshness promise yet.  */
     public Status checkReadiness() {
         if (!isClosing && services.fleet().isRestoring()) {
             // The restore must reach this gateway, also through a load balancer and after a restart.
@@ -140,7 +143,14 @@ public final class QueryService implements AutoCloseable {
     public Reachability checkReachability() {
         return isClosing
                 ? Reachability.UNSETTLED
-                : services.readiness().checkReachability(services.freshness(), services.getMonotonicNs());
+                : services.readiness()
+                        .checkReachability(
+                                services.freshness(), this::areUnconfirmedReplicasReachable, services.getMonotonicNs());
+    }
+
+    /** Returns whether every partition has recently confirmed its sequence. */
+    public boolean isEveryPartitionReachable() {
+        return services.freshness().isEveryPartitionReachable();
     }
 
     /** Makes stale queries count for readiness again. A gateway's first check can precede all of its clients. */
@@ -167,6 +177,20 @@ public final class QueryService implements AutoCloseable {
         isClosed = true;
         loops.forEach((eventLoop, loop) -> CompletableFuture.runAsync(() -> TaskGuard.runLogged(loop::close), eventLoop)
                 .join());
+    }
+
+    /** A node that control has marked as down leads no partition. */
+    private boolean areUnconfirmedReplicasReachable() {
+        ClusterView view = services.views().get();
+        return services.freshness().listUnconfirmedPartitions(view.getPartitionCount()).stream()
+                .map(view::getReplicaNodeIds)
+                .allMatch(nodeIds -> {
+                    List<Integer> unreachableIds = nodeIds.stream()
+                            .filter(services.channels().getLiveness()::isUnreachable)
+                            .toList();
+                    return 2 * unreachableIds.size() <= nodeIds.size()
+                            && unreachableIds.stream().allMatch(view::isNodeDown);
+                });
     }
 
     private ScheduledExecutorService selectRandomEventLoop(List<ScheduledExecutorService> candidates) {

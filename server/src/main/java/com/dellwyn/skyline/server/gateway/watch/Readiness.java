@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.gateway.watch;
 import com.dellwyn.skyline.server.runtime.TickSchedule;
 import io.grpc.Status;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Whether a gateway keeps the freshness promise again after its start or an outage. That takes longer than the
@@ -21,12 +22,16 @@ final class Readiness {
     private static final long SETTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(
             3 * TickSchedule.SHORT.probe().period().toMillis());
 
+    private static final long MAX_REPLY_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private volatile boolean isRecovering = true;
+    private volatile long lastReplyNanos;
     private long lastOutageNanos;
     private long lastStaleNanos;
 
     Readiness(long nowNanos) {
         lastOutageNanos = nowNanos;
+        lastReplyNanos = nowNanos - MAX_REPLY_AGE_NANOS;
         lastStaleNanos = nowNanos - FRESH_DURATION_NANOS;
     }
 
@@ -38,13 +43,25 @@ final class Readiness {
         isRecovering = true;
     }
 
+    /**
+     * Records another node's reply to a probe on an answer stream. Those have no deadline, so their replies reach a saturated
+     * gateway however late, and none reaches a gateway that receives but cannot send.
+     */
+    void onProbeReply(long nowNanos) {
+        lastReplyNanos = nowNanos;
+    }
+
     synchronized void onStaleQuery(long nowNanos) {
         lastStaleNanos = nowNanos;
     }
 
-    synchronized Reachability checkReachability(FreshnessMonitor freshness, long nowNanos) {
+    synchronized Reachability checkReachability(
+            FreshnessMonitor freshness, BooleanSupplier areReplicasReachable, long nowNanos) {
         if (!freshness.isEveryPartitionReachable()) {
-            return Reachability.INCOMPLETE;
+            // The clients of a gateway that is only saturated would saturate the next.
+            boolean isSaturated =
+                    nowNanos - lastReplyNanos < MAX_REPLY_AGE_NANOS && areReplicasReachable.getAsBoolean();
+            return isSaturated ? Reachability.UNSETTLED : Reachability.INCOMPLETE;
         }
         return nowNanos - lastOutageNanos >= SETTLE_NANOS
                         && freshness.isEveryPartitionConfirmedWithin(MAX_CONFIRMATION_AGE_NANOS)

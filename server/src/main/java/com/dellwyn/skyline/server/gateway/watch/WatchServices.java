@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 
 /** The thread-safe collaborators that all event loops of a gateway share. */
 record WatchServices(
+        int nodeId,
         NodeRuntime runtime,
         PeerChannels channels,
         Fleet fleet,

@@ -90,7 +90,7 @@ final class ZoneProgress {
 
     ZoneProgress(long zoneInstance, long nowNs) {
         this.zoneInstance = zoneInstance;
-        probationEndNs = nowNs + PROBATION_NS;
+        probationEndNs = nowNs + MAX_LAG_NS;
     }
 
     /** Advances to {@code frameCut} and returns true, unless that is the latest cut. */
@@ -132,6 +132,11 @@ final class ZoneProgress {
                 received.discardFrame();
             }
         }
+    }
+
+    /** Returns whether the evaluator has gone on for several cuts after {@code earlierCut}, which an isolated one cannot. */
+    boolean hasPassed(Cut earlierCut) {
+        return cuts.size() >= MIN_LAG_CUT_COUNT && !earlierCut.covers(cuts.get(cuts.size() - MIN_LAG_CUT_COUNT).cut);
     }
 
     /** Returns how long this evaluator has lacked a cut of {@code other}, or 0 if that is too short to count as a lag. */

@@ -217,7 +217,7 @@ class MessageWriterTest implements ClientStream {
 
     private MessageWriter writeJsonAnswer(PackedAnswer answer) {
         MessageWriter jsonWriter = new MessageWriter(
-                PlainEncoder.createForJson(), this, _ -> isStale, () -> nowNanos, (task, _) -> polls.add(task));
+                PlainEncoder.createForJson(false), this, _ -> isStale, () -> nowNanos, (task, _) -> polls.add(task));
         FrameBatch batch = new FrameBatch(
                 new FreshnessMonitor(CompletableFuture::new, () -> nowNanos, () -> 0), OptionalLong.of(3));
         batch.addAnswer(new Cut(new long[] {7}), answer);

@@ -69,7 +69,7 @@ class ReadinessTest {
             }
             long nowNanos = TimeUnit.MILLISECONDS.toNanos(nowMs.get());
             readiness.checkStatus(freshness.isEveryPartitionReachable(), nowNanos);
-            Reachability current = readiness.checkReachability(freshness, nowNanos);
+            Reachability current = readiness.checkReachability(freshness, () -> true, nowNanos);
             if (current != previous) {
                 transitions.add(nowMs + " " + current);
             }
