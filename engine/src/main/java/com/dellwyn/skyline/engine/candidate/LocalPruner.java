@@ -248,8 +248,9 @@ final class LocalPruner {
 
     private void updateBounds(int row, long criteria, Ball cloud) {
         boolean isIndexed = table.contains(row);
-        boolean isWide = cloud.radius() > DistanceScale.MAX_BALL_RADIUS;
-        boolean isInRegion = isIndexed && !isWide && SafeRegions.containsCloud(table.getBall(row), cloud);
+        // The ball of a wide cloud is no safe region, because filters were tested only against its fixes.
+        boolean isInRegion =
+                isIndexed && !states.hasFlag(row, WIDE) && SafeRegions.containsCloud(table.getBall(row), cloud);
         long bestCriteria = states.getBestCriteria(row);
         if (isIndexed && Criteria.isNoWorse(bestCriteria, criteria)) {
             long worstCriteria = table.getCriteria(row);

@@ -4,7 +4,10 @@ import static com.dellwyn.skyline.engine.candidate.PrunedFleet.createRecord;
 import static com.dellwyn.skyline.engine.candidate.PrunedFleet.createTile;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.engine.feedback.ZoneFeedback;
+import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -56,6 +59,26 @@ final class LocalPrunerTest {
         fleet.sealBatches();
 
         assertThat(counters.getReviewCount()).isGreaterThan(reviewCount);
+    }
+
+    /** Filters are tested against the fixes of a wide cloud, so its ball is no safe region. */
+    @Test
+    void hiddenWideCloudIsShippedWhenItNarrowsTowardTheZone() {
+        Tile tile = createTile(39, -96, 1e-4, 1e-4);
+        long sameCriteria = Criteria.pack(1_000, 400, 500);
+        var feedback = new ZoneFeedback(new Area(tile), 1);
+        feedback.putTruck(0, Candidate.fromRecord(createRecord(9, sameCriteria, 39.54, -96)));
+        feedback.updateFilters();
+        fleet.filters.put(tile, feedback.getFilters());
+        fleet.putRecord(0, createRecord(0, sameCriteria, 39.54, -96.55, 39.54, -95.45));
+        fleet.subscribeZone(tile);
+        fleet.sealBatches();
+        assertThat(fleet.shippedTrucks.get(tile).keySet()).isEmpty();
+
+        fleet.putRecord(0, createRecord(0, sameCriteria, 39.2, -96));
+        fleet.sealBatches();
+
+        assertThat(fleet.shippedTrucks.get(tile).keySet()).containsExactly(0);
     }
 
     @Test

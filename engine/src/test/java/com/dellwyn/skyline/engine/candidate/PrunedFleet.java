@@ -13,11 +13,15 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One partition without filters, and what each of its zones holds. */
+/** One partition, and what each of its zones holds. */
 final class PrunedFleet implements CandidateSource.Sink<Tile> {
     final CandidateSource<Tile> source = new CandidateSource<>(0, new byte[0][], Map.of(), this);
     final Map<Integer, byte[]> records = new HashMap<>();
     final Map<Tile, Map<Integer, byte[]>> shippedTrucks = new LinkedHashMap<>();
+
+    /** A zone without an entry has no filters. */
+    final Map<Tile, FilterSet> filters = new HashMap<>();
+
     private long sequence;
 
     /** {@code positions} are pairs of a latitude and a longitude in degrees. */
@@ -49,7 +53,7 @@ final class PrunedFleet implements CandidateSource.Sink<Tile> {
     /** The zone has its snapshot after two calls of {@link CandidateSource#sealBatches}. */
     void subscribeZone(Tile tile) {
         if (shippedTrucks.putIfAbsent(tile, new HashMap<>()) == null) {
-            source.subscribe(tile, tile, "", () -> FilterSet.EMPTY);
+            source.subscribe(tile, tile, "", () -> filters.getOrDefault(tile, FilterSet.EMPTY));
         }
     }
 

@@ -2,6 +2,8 @@ package com.dellwyn.skyline.engine.candidate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.engine.feedback.ZoneFeedback;
+import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Point;
@@ -11,15 +13,17 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Checks by exact squared chords that each truck which a zone lacks has a witness among those that it holds, at the
+ * Checks by exact squared chords that each truck which a zone lacks has a witness among those that it holds or its supporters, at the
  * pickups where that is least likely. The fleets are small, so most trucks depend on one witness.
  */
 final class PruningInvariantTest {
@@ -39,6 +43,11 @@ final class PruningInvariantTest {
         private final int seed;
         private final SplittableRandom random;
         private final PrunedFleet fleet = new PrunedFleet();
+        private final Map<Tile, ZoneFeedback> feedbacks = new HashMap<>();
+
+        /** The trucks of other partitions, from which every zone draws its filters. */
+        private final byte[][] supporters;
+
         private final double centreLat;
         private final double centreLon;
         private final double extentDegrees;
@@ -53,6 +62,8 @@ final class PruningInvariantTest {
             extentDegrees = pick(0.003, 0.02, 0.05, 0.2, 1, 10, 80);
             slotCount = (int) pick(3, 8, 20, 60);
             valueCount = (int) pick(1, 2, 5, 100);
+            supporters =
+                    Stream.generate(this::drawSupporter).limit(seed % 2 * 6).toArray(byte[][]::new);
         }
 
         /** Returns the number of pairs of a zone and a truck that it lacks. */
@@ -71,12 +82,28 @@ final class PruningInvariantTest {
                     fleet.subscribeZone(drawTile());
                     fleet.subscribeZone(drawTile());
                 }
+                updateFilters();
                 fleet.sealBatches();
                 for (var zone : fleet.shippedTrucks.entrySet()) {
                     prunedCount += checkZone(zone.getKey(), zone.getValue());
                 }
             }
             return prunedCount;
+        }
+
+        private byte[] drawSupporter() {
+            return Candidate.fromRecord(PrunedFleet.createRecord(
+                    slotCount, drawCriteria(), drawNear(centreLat, extentDegrees), drawNear(centreLon, extentDegrees)));
+        }
+
+        private void updateFilters() {
+            Arrays.setAll(supporters, index -> random.nextInt(10) == 0 ? drawSupporter() : supporters[index]);
+            for (Tile tile : fleet.shippedTrucks.keySet()) {
+                ZoneFeedback feedback = feedbacks.computeIfAbsent(tile, _ -> new ZoneFeedback(new Area(tile), 1));
+                IntStream.range(0, supporters.length).forEach(index -> feedback.putTruck(index, supporters[index]));
+                feedback.updateFilters();
+                fleet.filters.put(tile, feedback.getFilters());
+            }
         }
 
         private void changeTruck(int slot) {
@@ -96,7 +123,7 @@ final class PruningInvariantTest {
             double stepDegrees = choice == 0 ? extentDegrees : pick(0, 0.001, 0.005, 0.02);
             double lat = drawNear(choice == 0 ? centreLat : TruckRecord.getLatE7(record, 0) / 1e7, stepDegrees);
             double lon = drawNear(choice == 0 ? centreLon : TruckRecord.getLonE7(record, 0) / 1e7, stepDegrees);
-            double cloudDegrees = pick(0, 0, 0.001, 0.001, 0.01, extentDegrees / 10);
+            double cloudDegrees = pick(0, 0, 0.001, 0.001, 0.01, 0.3, extentDegrees / 10);
             fleet.putRecord(
                     slot,
                     PrunedFleet.createRecord(
@@ -127,7 +154,8 @@ final class PruningInvariantTest {
                 if (!shipped.containsKey(slot)) {
                     byte[] truck = Candidate.fromRecord(record);
                     for (Point pickup : drawPickups(tile, truck)) {
-                        if (shipped.values().stream().noneMatch(rival -> isWitness(rival, truck, pickup))) {
+                        if (Stream.concat(shipped.values().stream(), Arrays.stream(supporters))
+                                .noneMatch(rival -> isWitness(rival, truck, pickup))) {
                             throw new AssertionError(
                                     "seed %d: slot %d has no witness at %s in %s".formatted(seed, slot, pickup, tile));
                         }
