@@ -16,6 +16,9 @@ The cluster gives such an update the current time, so a second delivery undoes l
 | **That, and no commit within such a run** | Passes. Offsets of records without a time are committed 2 s later. |
 | That, and no commit at all until a later timestamp arrives | Not built. It closes the last gap, a tie across 10 s of silence and a restart, but an idle topic would show a consumer lag for good. |
 
+The first version kept one run per truck, and let a record with a lower timestamp bypass it. The independent check found that two producers then lose a record:
+1005, 1000, 1000 kept the first value at 1000. The model test had only rising timestamps. A record now joins the latest run within 2 s above it.
+
 The sink never waits for a result in `put`. Every update has a time, so retries need no order. Committing the consumed offsets, which is the default of `preCommit`, fails `ConnectorsTest` too.
 
 `PERMISSION_DENIED` is the code both for another carrier's truck and for a token without the scope. The second must not empty a topic into the dead-letter topic.

@@ -1,17 +1,22 @@
 package com.dellwyn.skyline.connectors.kafka;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns times to the records of one topic partition that have none, and finds the offset that may be committed.
  *
- * <p>A record's time is its timestamp, so a record that is delivered again changes nothing. A tie keeps the stored value, so
- * the records of one truck whose times would collide form a <i>run</i>, in which each gets 1 ms more than the last.
+ * <p>A record's time is its timestamp, so a record that is delivered again changes nothing. A record whose timestamp
+ * equals the time of an earlier record of its truck, or is just below it, would lose to that one. It joins that record's <i>run</i>
+ * instead, in which each record gets 1 ms more than the last.
  *
  * <p>Invariant: no commit separates an unacknowledged record from the start of its run, so that a new task assigns it the same time.
  * Later records can still join a run, so its offsets are also withheld until it is settled.
@@ -24,6 +29,7 @@ final class PartitionProgress {
     private static final long IDLE_RUN_MS = 10_000;
 
     private static final class Run {
+        final String truckId;
         final long firstTimeMs;
         long lastTimeMs;
         long newestTimestampMs;
@@ -31,7 +37,8 @@ final class PartitionProgress {
         int pendingCount;
         boolean closed;
 
-        Run(long timestampMs) {
+        Run(String truckId, long timestampMs) {
+            this.truckId = truckId;
             firstTimeMs = timestampMs;
             lastTimeMs = timestampMs - 1;
         }
@@ -63,7 +70,10 @@ final class PartitionProgress {
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
 
     /** In the order of their last records. */
-    private final Map<String, Run> runsByTruckId = new LinkedHashMap<>();
+    private final Set<Run> openRuns = new LinkedHashSet<>();
+
+    /** Each truck's open runs, by their first times. */
+    private final Map<String, NavigableMap<Long, Run>> runsByTruckId = new HashMap<>();
 
     private long lastOffset = -1;
     private long lastTimestampMs;
@@ -82,18 +92,14 @@ final class PartitionProgress {
     /** Returns the {@code observed_at_ms} of the last added record. {@code nowMs} is a monotonic time. */
     long assignTimeMs(String truckId, long timestampMs, long nowMs) {
         lastTimestampMs = timestampMs;
-        Run run = runsByTruckId.get(truckId);
-        if (run != null && timestampMs < run.firstTimeMs) {
-            return timestampMs;
-        }
-        if (run == null || timestampMs > run.lastTimeMs) {
-            if (run != null) {
-                run.closed = true;
-            }
-            run = new Run(timestampMs);
-        }
-        runsByTruckId.remove(truckId);
-        runsByTruckId.put(truckId, run);
+        NavigableMap<Long, Run> runs = runsByTruckId.computeIfAbsent(truckId, unused -> new TreeMap<>());
+        Map.Entry<Long, Run> latest = runs.floorEntry(timestampMs + OPEN_RUN_MS);
+        Run run = latest == null || timestampMs > latest.getValue().lastTimeMs
+                ? new Run(truckId, timestampMs)
+                : latest.getValue();
+        runs.put(run.firstTimeMs, run);
+        openRuns.remove(run);
+        openRuns.add(run);
         run.newestTimestampMs = Math.max(run.newestTimestampMs, timestampMs);
         run.arrivalMs = nowMs;
         run.pendingCount++;
@@ -114,7 +120,7 @@ final class PartitionProgress {
     }
 
     private void closeRuns(long nowMs) {
-        for (Iterator<Run> runs = runsByTruckId.values().iterator(); runs.hasNext(); ) {
+        for (Iterator<Run> runs = openRuns.iterator(); runs.hasNext(); ) {
             Run run = runs.next();
             long distanceMs = Math.max(lastTimestampMs - run.lastTimeMs, run.firstTimeMs - lastTimestampMs);
             if (nowMs - run.arrivalMs <= OPEN_RUN_MS || distanceMs <= OPEN_RUN_MS) {
@@ -122,6 +128,10 @@ final class PartitionProgress {
             }
             run.closed = true;
             runs.remove();
+            runsByTruckId.computeIfPresent(run.truckId, (truckId, truckRuns) -> {
+                truckRuns.remove(run.firstTimeMs);
+                return truckRuns.isEmpty() ? null : truckRuns;
+            });
         }
     }
 }

@@ -39,7 +39,15 @@ final class PartitionProgressTest {
     void timestampInTheFutureHoldsNeitherOffsetsNorLaterTimes() {
         finishRecord(0, "T1", 9_000_000_000L, 0);
         assertThat(finishRecord(1, "T1", 1_000_000, 1)).isEqualTo(1_000_000);
-        assertThat(progress.findFirstUnsettledOffset(3_000)).isEmpty();
+        assertThat(progress.findFirstUnsettledOffset(3_000)).hasValue(1);
+    }
+
+    @Test
+    void recordsOfALaggingProducerKeepTheirOrderAndTheirAge() {
+        finishRecord(0, "T1", 1_000_000, 0);
+        assertThat(finishRecord(1, "T1", 900_000, 0)).isEqualTo(900_000);
+        assertThat(finishRecord(2, "T1", 1_000_000, 0)).isEqualTo(1_000_001);
+        assertThat(finishRecord(3, "T1", 900_000, 0)).isEqualTo(900_001);
     }
 
     /** The model of a truck keeps the write with the greatest time, and the stored one at a tie. */
@@ -51,7 +59,8 @@ final class PartitionProgressTest {
         for (long timestampMs = 0;
                 records.size() < 20_000;
                 timestampMs += random.nextInt(10) == 0 ? random.nextInt(40) : 0) {
-            records.add(new TopicRecord("T" + (records.size() / 10 + random.nextInt(4)), timestampMs));
+            long producerLagMs = seed % 2 == 0 && random.nextBoolean() ? 50 : 0;
+            records.add(new TopicRecord("T" + (records.size() / 10 + random.nextInt(4)), timestampMs - producerLagMs));
         }
         Map<String, Write> stored = new HashMap<>();
         List<Write> inFlight = new ArrayList<>();
