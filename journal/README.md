@@ -76,6 +76,9 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 
 ## Failover
 
+- [Epochs, and streams from every replica](epochs.md)
+- [Gray leaders](gray-leaders.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [Fresh answers after a kill](failover.md)
 - [Failover at full load](inventories.md)
 - [Takeovers and new leaders](takeover.md)

@@ -120,7 +120,8 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         lastUpdateMs = runtime.getMonotonicMs();
         ageMeter = new AgeMeter(runtime::getMonotonicMs);
         clock = new PartitionClock(partition, environment.clocks(), this::getReplica);
-        epochs = new PartitionEpochs(epoch -> environment.observer().onEpochClosed(partition, epoch));
+        epochs = new PartitionEpochs(
+                runtime.getEpochClock(), epoch -> environment.observer().onEpochClosed(partition, epoch));
         this.partition = partition;
         this.feed = feed;
         this.environment = environment;

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.server.runtime.EpochClock;
 import java.util.function.LongConsumer;
 
 /**
@@ -8,6 +9,10 @@ import java.util.function.LongConsumer;
  * A later leader whose clock is behind can break that promise. Its entries then join the next epoch that closes.
  */
 final class PartitionEpochs {
+    /** A closing that is further behind the entries is from a leader with an earlier clock, and was not merely overtaken. */
+    private static final int MAX_OVERTAKEN_EPOCHS = 20;
+
+    private final EpochClock clock;
     private final LongConsumer closingListener;
     private volatile long openEpoch;
     private volatile long closedEpoch;
@@ -15,8 +20,9 @@ final class PartitionEpochs {
     /** The epoch of the last applied entry. */
     private long appliedEpoch;
 
-    /** {@code closingListener} gets rising epochs, each between its last entry and the first of a later one. */
-    PartitionEpochs(LongConsumer closingListener) {
+    /** {@code closingListener} gets epochs that never fall, each between its last entry and the first of a later one. */
+    PartitionEpochs(EpochClock clock, LongConsumer closingListener) {
+        this.clock = clock;
         this.closingListener = closingListener;
     }
 
@@ -35,12 +41,17 @@ final class PartitionEpochs {
         if (epoch > appliedEpoch) {
             announceClosing(appliedEpoch);
             appliedEpoch = epoch;
+            clock.advanceToEpoch(epoch);
         }
     }
 
     void onEpochClosed(long epoch) {
-        // An entry of a later epoch has overtaken the closing otherwise.
-        if (epoch >= appliedEpoch) {
+        clock.advanceToEpoch(epoch);
+        long newestEpoch = Math.max(appliedEpoch, closedEpoch);
+        if (epoch < newestEpoch - MAX_OVERTAKEN_EPOCHS) {
+            closedEpoch = newestEpoch;
+            closingListener.accept(newestEpoch);
+        } else if (epoch >= appliedEpoch) {
             announceClosing(appliedEpoch);
             announceClosing(epoch);
         }

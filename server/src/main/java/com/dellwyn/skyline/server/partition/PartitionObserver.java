@@ -39,7 +39,7 @@ public interface PartitionObserver {
     void onEntryApplied(
             int partition, long sequence, int[] slots, byte[] @Nullable [] records, Map<Integer, Long> dependencies);
 
-    /** Reports that the entries so far are those of the epochs up to {@code epoch}. Epochs rise, and may have gaps. */
+    /** Reports that the entries so far are those of the epochs up to {@code epoch}. Epochs never fall, and may have gaps. */
     void onEpochClosed(int partition, long epoch);
 
     /** Reports that the replica is deleted, replaces its state or begins a repair. */

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.runtime;
 
+import com.google.common.math.LongMath;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,6 +29,12 @@ public final class EpochClock {
 
     public long getTimeNs() {
         return monotonicClock.getAsLong() + offsetNs.get();
+    }
+
+    /** Raises this clock to the earliest time at which a leader can have opened {@code epoch}. Logs outlive the clocks. */
+    public void advanceToEpoch(long epoch) {
+        long openingNs = LongMath.saturatedMultiply(epoch, EPOCH_DURATION.toNanos());
+        advanceToTime(openingNs - TickSchedule.LONG.getEpochTick().period().toNanos());
     }
 
     /** Raises this clock to {@code peerTimeNs}, an earlier reading of a peer's clock. */
