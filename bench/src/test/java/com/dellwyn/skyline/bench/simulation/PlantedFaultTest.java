@@ -52,6 +52,8 @@ class PlantedFaultTest {
         dropped deferred rival ; zone/PartProver ; deferredRivals.add(rival) ; deferredRivals.clear()
         certain verdict despite a new rival ; certificate/Events ; changed | changed >>> TileBlock.WIDTH ; changed
         search remembered across batches ; zone/PartProver ; safeSquaredChords.clear() ; safeSquaredChords.size()
+        rival that a removal has moved ; zone/RivalChanges ; !movedSlots.contains(slot) ; true
+        products that keep a departed rival ; zone/BlockEvaluator ; probability.restoreProducts() ; probability.hashCode()
         stale count of a group ; zone/TruckOwners ; group.slots.size() != group.publishedCount ; false
         removal that outlives an upsert ; zone/AnswerWriter ; !isUpserted(removedSlots.getInt(position)) ; true
         unwatched member ; zone/ProofEvaluator ; isMember ? liveSquaredChords[rank] ; false ? liveSquaredChords[rank]

@@ -115,13 +115,12 @@ final class ChangeLog {
 
     void moveTo(ChangeLog target) {
         for (int offset = 0; offset < ranges.size(); offset += RANGE_SIZE) {
-            int entry = ranges.getInt(offset);
-            target.addChanges(
-                    ranges.getInt(offset + 1),
-                    ranges.getInt(offset + 2),
-                    owners.getInt(entry),
-                    values.getDouble(entry));
+            ranges.elements()[offset] += target.owners.size();
         }
+        target.ranges.addAll(ranges);
+        target.owners.addAll(owners);
+        target.values.addAll(values);
+        target.changeCount += changeCount;
         clear();
     }
 

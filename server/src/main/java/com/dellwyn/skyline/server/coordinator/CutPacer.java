@@ -4,13 +4,15 @@ import com.dellwyn.skyline.engine.assembly.EpochFrontier;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.runtime.EpochClock;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a zone assembles a cut: as soon as the last partition has closed an epoch. Much of a tick's cost is fixed, so a
- * zone whose ticks fill most of their time takes every second or fourth epoch. Thread-safe.
+ * zone whose ticks fill most of their time takes every second or fourth epoch, and one that needs several cores every
+ * fourth or eighth. Thread-safe.
  */
 final class CutPacer {
     private static final double MAX_UTILIZATION = 0.5;
@@ -26,6 +28,13 @@ final class CutPacer {
     /** A tick visits most dense trucks however short it is. */
     private static final int MAX_DENSE_STRIDE = 4;
 
+    // Threads keep the ticks of a hot zone short, but each evaluates most of its trucks. See journal/parallel-ticks.md.
+    private static final double MAX_CORES_BELOW_STRIDE_4 = 2;
+    private static final double MAX_CORES_BELOW_STRIDE_8 = 5;
+
+    /** A zone returns to the shorter stride, which costs about half as much again, below this share of those limits. */
+    private static final double RETURN_CORES_SHARE = 0.6;
+
     /** A longer time between two cuts was a pause of this node, which says nothing about a partition. */
     private static final int MAX_COUNTED_TICKS = 4;
 
@@ -34,6 +43,7 @@ final class CutPacer {
     private long lastCutMs;
     private double meanTickNs;
     private int stride = 1;
+    private int minStride = 1;
     private boolean isRefetching;
 
     CutPacer(int partitionCount, NodeRuntime runtime) {
@@ -71,7 +81,7 @@ final class CutPacer {
     }
 
     /** {@code durationNs} is from the request of a tick until its end, so it also grows when the node lacks CPU time. */
-    synchronized void recordTick(long durationNs, boolean isDense) {
+    synchronized void recordTick(long durationNs, ZoneLoad load) {
         meanTickNs += SMOOTHING_FACTOR * (durationNs - meanTickNs);
         double utilization = meanTickNs / (double) (stride * EpochClock.EPOCH_DURATION.toNanos());
         if (utilization > MAX_UTILIZATION) {
@@ -79,6 +89,13 @@ final class CutPacer {
         } else if (utilization < MIN_UTILIZATION) {
             stride /= 2;
         }
-        stride = Math.clamp(stride, 1, isDense ? MAX_DENSE_STRIDE : MAX_STRIDE);
+        minStride = exceedsCores(load, MAX_CORES_BELOW_STRIDE_8, 8)
+                ? 8
+                : exceedsCores(load, MAX_CORES_BELOW_STRIDE_4, 4) ? 4 : 1;
+        stride = Math.max(minStride, Math.min(stride, load.getDense() ? MAX_DENSE_STRIDE : MAX_STRIDE));
+    }
+
+    private boolean exceedsCores(ZoneLoad load, double maxCores, int raisedStride) {
+        return load.getUsedCores() > (minStride >= raisedStride ? RETURN_CORES_SHARE : 1) * maxCores;
     }
 }

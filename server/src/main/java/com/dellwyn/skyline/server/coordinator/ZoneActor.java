@@ -170,7 +170,7 @@ final class ZoneActor {
         long durationNs = wasLive ? services.runtime().getMonotonicNs() - requestNs : 0;
         meter.updateLoad(lifecycle, durationNs);
         if (hasNewCut) {
-            lifecycle.feed.pacer.recordTick(durationNs, getLoad().getDense());
+            lifecycle.feed.pacer.recordTick(durationNs, getLoad());
         }
         if (wasLive) {
             EngineTicks.logIfSlow(
