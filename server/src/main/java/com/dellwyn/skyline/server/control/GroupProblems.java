@@ -28,14 +28,17 @@ final class GroupProblems {
             "run 'skyline recover' with the surviving nodes, which can lose acknowledged updates.";
 
     private final Observation observation;
+    private final int firstNewPartition;
     private final Map<String, SortedSet<Integer>> groupIdsByProblem = new LinkedHashMap<>();
 
-    private GroupProblems(Observation observation) {
+    private GroupProblems(Observation observation, int firstNewPartition) {
+        this.firstNewPartition = firstNewPartition;
         this.observation = observation;
     }
 
     static List<String> describeProblems(ClusterState state, Observation observation) {
-        GroupProblems problems = new GroupProblems(observation);
+        GroupProblems problems =
+                new GroupProblems(observation, state.hasGrowth() ? StateView.getRegionCount(state) : Integer.MAX_VALUE);
         for (Member member : state.getMembersList()) {
             // A stalled disk also stops the node's reports, and a sole control replica cannot commit its own failure.
             problems.inspectStorage(observation
@@ -103,6 +106,10 @@ final class GroupProblems {
         List<Integer> awaitedIds = FailedReplicas.isReplicaDown(member, replica.getGroupId())
                 ? List.of()
                 : new TreeSet<>(replica.getAwaitedNodeIdsList()).stream().toList();
+        if (replica.getGroupId() >= firstNewPartition && awaitedIds.stream().noneMatch(this::isNodeDown)) {
+            // The founders of a new partition wait for each other briefly.
+            awaitedIds = List.of();
+        }
         if (replica.getAbandoned()) {
             addProblem(
                     replica.getGroupId(),

@@ -63,6 +63,10 @@ public final class ViewStore implements Supplier<ClusterView> {
     private volatile List<Member> takenOverMembers;
 
     private volatile boolean isCurrent;
+
+    /** Of the first view that control has confirmed to this process. */
+    private volatile int firstPartitionCount = Integer.MAX_VALUE;
+
     private volatile boolean isSingleNodeConfirmed;
     private volatile Set<Integer> suspendedGroupIds = Set.of();
 
@@ -127,6 +131,11 @@ public final class ViewStore implements Supplier<ClusterView> {
         return configuredPartitionCount;
     }
 
+    /** Returns whether {@code groupId} was added after this process started, and is not known to have had a leader. */
+    public boolean isNewPartition(int groupId) {
+        return groupId >= firstPartitionCount && !Lineage.mayHaveHadLeader(view, groupId);
+    }
+
     Path getDataDirectory() {
         return Objects.requireNonNull(file.getParent());
     }
@@ -167,6 +176,7 @@ public final class ViewStore implements Supplier<ClusterView> {
     }
 
     void markViewConfirmed() {
+        firstPartitionCount = Math.min(firstPartitionCount, view.getState().getPartitionsCount());
         isViewConfirmed = true;
     }
 

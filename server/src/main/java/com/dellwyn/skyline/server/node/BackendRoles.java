@@ -79,6 +79,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         raftHost.setPlacementHint(
                 groupId -> StateView.getPossibleVoterNodeIds(views.get().getPlacement(groupId)));
         raftHost.setExistenceHint(groupId -> Lineage.mayHaveHadLeader(views.get(), groupId));
+        raftHost.setNewGroupHint(views::isNewPartition);
         raftHost.setRejoinGuard(new RejoinRecorder(views, runtime));
         raftHost.setSeedNodeIds(views.listWitnessIds(
                 List.copyOf(config.getSettings().getSeedsMap().keySet())));

@@ -88,6 +88,7 @@ public final class RejoinGate {
     private Phase phase = Phase.FENCED;
     private List<Integer> seedNodeIds = List.of();
     private boolean hasExisted;
+    private boolean isNewGroup;
     private int termFloor;
     private RaftPosition logFloor = Positions.ZERO;
     private long commitFloor;
@@ -137,6 +138,11 @@ public final class RejoinGate {
         this.hasExisted = hasExisted;
     }
 
+    /** Sets whether the group was created after this process started, so that no node can rely on an earlier replica here. */
+    public void setNewGroup(boolean isNewGroup) {
+        this.isNewGroup = isNewGroup;
+    }
+
     public AbandonedHistory getHistory() {
         return history;
     }
@@ -179,7 +185,8 @@ public final class RejoinGate {
 
     /** Returns the nodes whose answer the gate needs and does not have. The local report must exist. */
     public List<Integer> getAwaitedNodeIds() {
-        if (isConfirmedNonVoter()) {
+        if (isConfirmedNonVoter()
+                || (isNewGroup && isMajority(reports.keySet(), getMembers().nodeIds()))) {
             return List.of();
         }
         Set<Integer> awaited = findRequiredNodeIds();

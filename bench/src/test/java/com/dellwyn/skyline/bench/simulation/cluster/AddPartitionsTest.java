@@ -2,8 +2,11 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.AddPartitionsRequest;
 import com.dellwyn.skyline.bench.history.History;
+import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.Simulation;
@@ -49,6 +52,43 @@ final class AddPartitionsTest {
                         4,
                         simulation -> ClusterSimulationTest.requireNoViolation(
                                 violations -> new RandomFaultScenario(simulation, violations, 3).runPhases())))
+                .isEmpty();
+    }
+
+    @Test
+    void growthCompletesAlthoughAFounderHasJustFailedForGood() {
+        assertThat(SeedRunner.findViolations(2, simulation -> {
+                    ClusterRun run = new ClusterRun(
+                            simulation,
+                            new ClusterSettings(4, 2, 10, 32, 2, 0, Duration.ofMillis(1)),
+                            new Violations(),
+                            PARTITION_COUNT);
+                    run.cluster.start();
+                    simulation.runFor(Duration.ofSeconds(1));
+                    run.cluster.machines.getLast().stop(false);
+
+                    var _ = run.cluster
+                            .getNode(1)
+                            .agent
+                            .getAdmin()
+                            .addPartitions(AddPartitionsRequest.newBuilder()
+                                    .setPartitionCount(PARTITION_COUNT)
+                                    .build());
+                    simulation.runFor(Duration.ofSeconds(1));
+                    assertThat(run.cluster
+                                    .getLatestView()
+                                    .getState()
+                                    .getPartitionsList()
+                                    .subList(2, PARTITION_COUNT))
+                            .anyMatch(group -> group.getInitialNodeIdsList().contains(4));
+                    simulation.runFor(Duration.ofSeconds(30));
+
+                    StateView view = run.cluster.getLatestView();
+                    assertThat(view.getRegionCount()).isEqualTo(PARTITION_COUNT);
+                    assertThat(view.getState().getPartitionsList())
+                            .allSatisfy(group ->
+                                    assertThat(StateView.getVoterNodeIds(group)).containsExactlyInAnyOrder(1, 2, 3));
+                }))
                 .isEmpty();
     }
 

@@ -180,6 +180,11 @@ public final class RaftHost implements ReplicaHost {
         context.rejoin().hasExisted = hasExisted;
     }
 
+    /** Sets which groups were created after this process started and have had no leader. They start without a silent founder. */
+    public void setNewGroupHint(IntPredicate isNewGroup) {
+        context.rejoin().isNewGroup = isNewGroup;
+    }
+
     public void setRejoinGuard(RejoinGuard guard) {
         context.rejoin().guard = guard;
     }

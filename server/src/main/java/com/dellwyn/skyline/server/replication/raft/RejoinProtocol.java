@@ -146,6 +146,7 @@ final class RejoinProtocol {
         gate.addPlacement(host.nodeId(), host.rejoin().placement.apply(group.getId()));
         gate.setSeedNodeIds(host.rejoin().seedNodeIds);
         gate.setExisted(host.rejoin().hasExisted.test(group.getId()));
+        gate.setNewGroup(host.rejoin().isNewGroup.test(group.getId()));
         boolean hasMoved = gate.expireAnswersIfMoved();
         boolean isFenced = gate.getPhase() == RejoinGate.Phase.FENCED;
         awaitedNodeIds = isFenced ? gate.getAwaitedNodeIds() : List.of();

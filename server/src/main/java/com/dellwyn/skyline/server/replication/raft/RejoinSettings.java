@@ -17,6 +17,9 @@ final class RejoinSettings {
     /** See {@link RaftHost#setExistenceHint}. */
     volatile IntPredicate hasExisted = groupId -> false;
 
+    /** See {@link RaftHost#setNewGroupHint}. */
+    volatile IntPredicate isNewGroup = groupId -> false;
+
     /** See {@link RaftHost#setSeedNodeIds}. */
     volatile List<Integer> seedNodeIds = List.of();
 
