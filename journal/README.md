@@ -73,6 +73,9 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Zone and region placement](zone-and-region-placement.md)
 - [Moving zones and leaders under load](rebalancing.md)
 - [Role pools](role-pools.md)
+- [Lanes, and the placement of two evaluators per zone](lanes-and-evaluators.md)
+- [Regions and zones that do not assume the US](regions-from-the-data.md)
+- [Adding partitions to a running cluster](adding-partitions.md)
 
 ## Failover
 

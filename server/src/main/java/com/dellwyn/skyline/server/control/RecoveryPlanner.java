@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.plan.PartitionGrowthPlanner;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.Generation;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
@@ -126,7 +127,7 @@ final class RecoveryPlanner {
         }
         lostIds.removeAll(statuses.keySet());
         return plan.setState(Lineage.recordEpoch(
-                        getNewestView().toBuilder()
+                        PartitionGrowthPlanner.revealPartitions(getNewestView()).toBuilder()
                                 .setVersion(version)
                                 .setGeneration(generation.toBuilder()
                                         .addAllNodeIds(statuses.keySet())

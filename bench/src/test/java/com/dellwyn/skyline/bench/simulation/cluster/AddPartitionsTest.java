@@ -3,17 +3,26 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.AddPartitionsRequest;
+import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.SkylineGrpc;
+import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.PartitionGrowth.Stage;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class AddPartitionsTest {
     private static final int PARTITION_COUNT = 5;
@@ -67,13 +76,7 @@ final class AddPartitionsTest {
                     simulation.runFor(Duration.ofSeconds(1));
                     run.cluster.machines.getLast().stop(false);
 
-                    var _ = run.cluster
-                            .getNode(1)
-                            .agent
-                            .getAdmin()
-                            .addPartitions(AddPartitionsRequest.newBuilder()
-                                    .setPartitionCount(PARTITION_COUNT)
-                                    .build());
+                    requestGrowth(run.cluster);
                     simulation.runFor(Duration.ofSeconds(1));
                     assertThat(run.cluster
                                     .getLatestView()
@@ -90,6 +93,31 @@ final class AddPartitionsTest {
                                     assertThat(StateView.getVoterNodeIds(group)).containsExactlyInAnyOrder(1, 2, 3));
                 }))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(value = Stage.class, mode = EnumSource.Mode.EXCLUDE, names = "UNRECOGNIZED")
+    void recoveryDuringAGrowthCompletesIt(Stage stage) {
+        OperatedCluster.runSeeds(3, operator -> {
+            operator.cluster.start();
+            List<Update> fleet = operator.storeFleet(1);
+            requestGrowth(operator.cluster);
+            operator.waitUntil("the stage", () -> {
+                ClusterState state = operator.cluster.getNode(1).views.get().getState();
+                return state.hasGrowth() && state.getGrowth().getStage() == stage;
+            });
+            operator.killNodes(List.of(1));
+            operator.eraseNodes(List.of(2, 3));
+            operator.startNodes(List.of(1, 2, 3));
+            operator.runFor(2);
+
+            operator.recoverNodes(List.of(1, 2, 3));
+
+            operator.waitUntil(
+                    "the growth", () -> operator.cluster.getLatestView().getRegionCount() == PARTITION_COUNT);
+            operator.waitUntilReady(List.of(1, 2, 3));
+            assertThat(operator.exportFleet(1)).hasSameSizeAs(fleet);
+        });
     }
 
     /** The node's gateway and zones keep their view, and reach all the partitions that they know. */
@@ -109,15 +137,8 @@ final class AddPartitionsTest {
                             });
                             run.startLoad(Duration.ofMillis(100));
                             long version = run.cluster.getNode(4).views.get().getVersion();
-                            run.cluster.network.setRequestFilter(message -> message instanceof NodeReport report
-                                            && report.getMember().getNodeId() == 4
-                                    ? report.toBuilder()
-                                            .setStateVersion(
-                                                    run.cluster.getLatestView().getVersion() + 1)
-                                            .clearReplicas()
-                                            .setChecksHistory(true)
-                                            .build()
-                                    : message);
+                            freezeView(run.cluster, 4);
+                            ;
 
                             run.addPartitions();
                             waitUntilWritten(simulation, run);
@@ -130,6 +151,55 @@ final class AddPartitionsTest {
                             run.checkHistory(true);
                         })))
                 .isEmpty();
+    }
+
+    /** The creation of a truck leaves no later entry in an old partition, so only the link shows it to such a node. */
+    @Test
+    void nodeThatMissesTheGrowthIsStaleOnceATruckCanBeCreatedInANewPartition() {
+        OperatedCluster.runSeeds(4, operator -> {
+            operator.setRoles(List.of(1, 2, 3), Roles.CONTROL, Roles.PARTITION, Roles.GATEWAY);
+            operator.setRoles(List.of(4), Roles.COORDINATOR, Roles.GATEWAY);
+            operator.cluster.start();
+            operator.runFor(2);
+            SkylineRequest query = SkylineRequest.newBuilder()
+                    .setPickup(Pickup.newBuilder().setLat(40).setLon(-90))
+                    .setThreshold(0.5)
+                    .build();
+            assertThat(operator.sendRequest(4, SkylineGrpc.getQuerySkylineMethod(), query)
+                            .orElseThrow()
+                            .getStale())
+                    .isFalse();
+            freezeView(operator.cluster, 4);
+
+            requestGrowth(operator.cluster);
+            operator.waitUntil(
+                    "the growth", () -> operator.cluster.getLatestView().getRegionCount() == PARTITION_COUNT);
+
+            assertThat(operator.sendRequest(4, SkylineGrpc.getQuerySkylineMethod(), query)
+                            .filter(answer -> !answer.getStale()))
+                    .isEmpty();
+        });
+    }
+
+    private static void requestGrowth(SimulatedCluster cluster) {
+        var _ = cluster.getNode(1)
+                .agent
+                .getAdmin()
+                .addPartitions(AddPartitionsRequest.newBuilder()
+                        .setPartitionCount(PARTITION_COUNT)
+                        .build());
+    }
+
+    /** No other node then counts a report of {@code nodeId}, or answers it with a state. */
+    private static void freezeView(SimulatedCluster cluster, int nodeId) {
+        cluster.network.setRequestFilter(message ->
+                message instanceof NodeReport report && report.getMember().getNodeId() == nodeId
+                        ? report.toBuilder()
+                                .setStateVersion(cluster.getLatestView().getVersion() + 1)
+                                .clearReplicas()
+                                .setChecksHistory(true)
+                                .build()
+                        : message);
     }
 
     private static void waitUntilWritten(Simulation simulation, ClusterRun run) {

@@ -74,6 +74,15 @@ public final class PartitionGrowthPlanner {
                 .build();
     }
 
+    /** For a recovery, whose repairs make the partitions depend on each other, so that none may stay out of the cuts. */
+    public static ClusterState revealPartitions(ClusterState state) {
+        return state.hasGrowth() && state.getGrowth().getStage() != Stage.STAGE_LINKING
+                ? state.toBuilder()
+                        .setGrowth(state.getGrowth().toBuilder().setStage(Stage.STAGE_STREAMING))
+                        .build()
+                : state;
+    }
+
     /** {@code state} has the version of the current state. */
     static ClusterState advanceGrowth(
             ClusterState state, Observation observation, Optional<Samples> trucks, History history) {
