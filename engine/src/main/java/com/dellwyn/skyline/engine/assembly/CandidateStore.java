@@ -133,8 +133,9 @@ final class CandidateStore {
     }
 
     boolean holdsId(int slot, byte[] truck) {
-        return TruckRecord.hasSameId(
-                isChanged.get(slot) ? changedTrucks.get(slot) : publishedTrucks.copyId(slot), truck);
+        return isChanged.get(slot)
+                ? TruckRecord.hasSameId(changedTrucks.get(slot), truck)
+                : publishedTrucks.holdsId(slot, truck);
     }
 
     void replaceCopy(int slot, long origin, byte[] truck) {

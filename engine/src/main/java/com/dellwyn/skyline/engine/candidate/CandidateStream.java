@@ -25,9 +25,6 @@ final class CandidateStream {
     /** A generation that changes this share of the cells is tested against all shipped trucks. */
     private static final double LARGE_CHANGE_SHARE = 1.0 / 8;
 
-    /** The buffer for the changes of a batch. */
-    private static final int FIXED_BYTES = 8 << 10;
-
     final Area area;
     final SlotChanges changes = new SlotChanges();
 
@@ -54,7 +51,7 @@ final class CandidateStream {
     }
 
     long countBytes() {
-        return FIXED_BYTES + (isShipped.size() + isHideable.size()) / Byte.SIZE + hidden.countBytes();
+        return changes.countBytes() + (isShipped.size() + isHideable.size()) / Byte.SIZE + hidden.countBytes();
     }
 
     /** Returns whether the snapshot has been written. */
@@ -102,7 +99,7 @@ final class CandidateStream {
             int slot = slots.getInt(position);
             isShipped.set(slot);
             isOutdated.clear(slot);
-            changes.addCandidate(slot, trucks.copyTruck(slot));
+            changes.addCandidate(slot, trucks);
         }
         isOutdated.stream().forEach(changes::addEmpty);
         unreachingSlots.forEach(changes::addEmpty);
@@ -127,14 +124,14 @@ final class CandidateStream {
         }
         if (isTruckChanged || !isShipped.get(slot)) {
             isShipped.set(slot);
-            sendTruck(slot, trucks.copyTruck(slot));
+            sendTruck(slot);
         }
         return true;
     }
 
     /** Sends the new state of a shipped truck. */
-    void sendTruck(int slot, byte[] truck) {
-        changes.addCandidate(slot, truck);
+    void sendTruck(int slot) {
+        changes.addCandidate(slot, trucks);
         counters.shippedCount++;
     }
 

@@ -11,15 +11,12 @@ import static com.dellwyn.skyline.engine.candidate.TruckStates.WIDE;
 
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.PerWorker;
-import com.dellwyn.skyline.engine.feedback.DistanceScale;
 import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Direction;
-import com.dellwyn.skyline.engine.index.RowKind;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Candidate;
-import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
@@ -33,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Ships each truck of one selector to the zones for which it has no witness in its own partition, unless their filters hide it.
  *
  * <p>Invariant between batches: for each pickup of a zone that a truck does not reach, one of its listed witnesses dominates it
- * wherever both are within their {@link SafeRegions}. A truck that leaves its bounds is <em>reviewed</em>, and so are its dependents.
+ * wherever both are within their {@link SafeRegions}. The {@link ReviewQueue} collects the trucks for which a batch may have broken that.
  *
  * <p>A <em>scattered</em> cloud has no witness for most zones and is a witness for few, so it stays out of the index and reaches all.
  * A pruner without certificates, which the {@link PrunerBudget} may require, treats every truck as scattered.
@@ -46,17 +43,8 @@ final class LocalPruner {
     /** The buffers of one finder. */
     private static final int FIXED_BYTES = 16 << 10;
 
-    /**
-     * A new witness causes no review, since a large reach is only wasteful. A sweep searches again instead, among this many
-     * rows for each truck with new bounds and for each inserted one.
-     */
-    private static final double SWEEP_PER_CHANGE = 0.25;
-
-    private static final double SWEEP_PER_INSERTION = 4;
-
     private static final int REVIEWS_PER_TASK = 128;
     private static final int ROWS_PER_SCAN_TASK = 4_096;
-    private static final int RETAINED_ROW_COUNT = 1 << 10;
     private static final float MAX_CLOUD_RADIUS = (float) (50_000 * Direction.METRE);
 
     final StreamSet streams;
@@ -75,17 +63,11 @@ final class LocalPruner {
     private final WitnessTable witnesses = new WitnessTable();
     private final PerWorker<WitnessFinder> finders;
 
-    private final IntArrayList queuedRows = new IntArrayList();
+    private final ReviewQueue queue;
     private final IntArrayList changedRows = new IntArrayList();
 
-    /** The trucks that left their safe regions or the index, and those whose worst criteria may be worse than before. */
-    private final IntArrayList movedRows = new IntArrayList();
-
-    private final IntArrayList weakenedRows = new IntArrayList();
     private final IntArrayList slotBuffer = new IntArrayList();
     private int truckCount;
-    private int sweepRow;
-    private double sweepCredit;
 
     /** Each started stream of {@code streams} must be up to date with {@code trucks}. */
     LocalPruner(
@@ -103,12 +85,14 @@ final class LocalPruner {
         this.hasCertificates = hasCertificates;
         rows = new RowMap(!selector.selectsAll());
         finders = new PerWorker<>(_ -> new WitnessFinder(index, states, witnesses, streams));
+        queue = new ReviewQueue(
+                index, states, witnesses, cloud -> finders.getFirst().measureBorderDistance(cloud));
         states.reserveRows(0, streams.getWordCount());
         byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
         for (int slot = 0; slot < trucks.getSlotLimit(); slot++) {
             putTruck(slot, trucks.contains(slot) ? trucks.readTruck(slot, buffer) : null);
         }
-        sweepCredit = 0;
+        queue.cancelSweep();
         for (int position = 0; position < changedRows.size(); position++) {
             int row = changedRows.getInt(position);
             states.setFlags(row, CHANGED, false);
@@ -128,7 +112,7 @@ final class LocalPruner {
             if (row != RowMap.NONE && row < states.getRowLimit() && states.hasFlag(row, PRESENT)) {
                 states.setFlags(row, PRESENT, false);
                 truckCount--;
-                removeFromIndex(row);
+                queue.removeFromIndex(row);
             }
             return;
         }
@@ -142,9 +126,9 @@ final class LocalPruner {
         Ball cloud = Candidate.getBall(truck);
         if (!hasCertificates || cloud.radius() > MAX_CLOUD_RADIUS) {
             states.setFlags(row, WIDE, true);
-            removeFromIndex(row);
+            queue.removeFromIndex(row);
         } else {
-            updateBounds(row, TruckRecord.getCriteria(truck), cloud);
+            queue.updateBounds(row, TruckRecord.getCriteria(truck), cloud);
         }
     }
 
@@ -158,20 +142,14 @@ final class LocalPruner {
 
     /** Brings the streams up to date with the trucks. */
     void updateStreams() {
-        queueDependents();
-        for (sweepCredit = Math.min(sweepCredit, states.getRowLimit()); sweepCredit >= 1; sweepCredit--) {
-            sweepRow = (sweepRow + 1) % states.getRowLimit();
-            if (states.hasFlag(sweepRow, REACHES_OUTER_ZONE)) {
-                queueRow(sweepRow, NEEDS_SEARCH);
-            }
-        }
+        queue.queueAffectedRows();
         for (int position = 0; position < changedRows.size(); position++) {
             int row = changedRows.getInt(position);
             if (!states.hasFlag(row, QUEUED)) {
                 forwardChange(row);
             }
         }
-        clearList(changedRows);
+        ReviewQueue.clearList(changedRows);
         reviewQueuedRows(false);
     }
 
@@ -184,7 +162,7 @@ final class LocalPruner {
         for (int position = 0; position < slotBuffer.size(); position++) {
             testFilters(rows.findRow(slotBuffer.getInt(position)), stream, false);
         }
-        clearList(slotBuffer);
+        ReviewQueue.clearList(slotBuffer);
         return true;
     }
 
@@ -246,93 +224,8 @@ final class LocalPruner {
         }
     }
 
-    private void updateBounds(int row, long criteria, Ball cloud) {
-        boolean isIndexed = table.contains(row);
-        // The ball of a wide cloud is no safe region, because filters were tested only against its fixes.
-        boolean isInRegion =
-                isIndexed && !states.hasFlag(row, WIDE) && SafeRegions.containsCloud(table.getBall(row), cloud);
-        long bestCriteria = states.getBestCriteria(row);
-        if (isIndexed && Criteria.isNoWorse(bestCriteria, criteria)) {
-            long worstCriteria = table.getCriteria(row);
-            if (SafeRegions.isDrift(worstCriteria, criteria)) {
-                index.setCriteria(row, SafeRegions.addDriftSlack(criteria));
-                weakenedRows.add(row);
-            }
-        }
-        boolean isInRange = isIndexed
-                && Criteria.isNoWorse(bestCriteria, criteria)
-                && Criteria.isNoWorse(criteria, table.getCriteria(row));
-        if (isInRegion && isInRange) {
-            return;
-        }
-        if (!isInRange) {
-            witnesses.reserveRows(row + 1);
-            if (isIndexed) {
-                if (!Criteria.isNoWorse(criteria, table.getCriteria(row))) {
-                    weakenedRows.add(row);
-                }
-                index.setCriteria(row, criteria);
-            }
-            // Worse criteria may give the truck new witnesses.
-            queueRow(row, isIndexed && Criteria.isNoWorse(criteria, bestCriteria) ? 0 : NEEDS_SEARCH);
-        }
-        states.setBestCriteria(row, criteria);
-        if (!isInRegion) {
-            replaceRegion(row, isInRange ? table.getCriteria(row) : criteria, cloud, isIndexed);
-        }
-        queueRow(row, NEW_BOUNDS);
-        sweepCredit += isIndexed ? SWEEP_PER_CHANGE : SWEEP_PER_INSERTION;
-    }
-
-    private void replaceRegion(int row, long worstCriteria, Ball cloud, boolean hasMoved) {
-        boolean isWide = cloud.radius() > DistanceScale.MAX_BALL_RADIUS;
-        Ball region = isWide
-                ? cloud
-                : SafeRegions.createRegion(
-                        cloud, finders.getFirst().measureBorderDistance(cloud), hasMoved ? table.getBall(row) : null);
-        if (table.contains(row)) {
-            movedRows.add(row);
-        }
-        index.put(row, worstCriteria, region, RowKind.TRUCK);
-        states.setFlags(row, WIDE, isWide);
-    }
-
-    private void removeFromIndex(int row) {
-        if (table.contains(row)) {
-            index.remove(row);
-            movedRows.add(row);
-        }
-        queueRow(row, NEW_BOUNDS);
-    }
-
-    private void queueRow(int row, int flags) {
-        if (!states.hasFlag(row, QUEUED)) {
-            queuedRows.add(row);
-        }
-        states.setFlags(row, QUEUED | flags, true);
-    }
-
-    private void queueDependents() {
-        for (int position = 0; position < movedRows.size(); position++) {
-            IntArrayList dependents = witnesses.purgeDependents(movedRows.getInt(position));
-            for (int rank = 0; rank < dependents.size(); rank++) {
-                queueRow(dependents.getInt(rank), 0);
-            }
-        }
-        for (int position = 0; position < weakenedRows.size(); position++) {
-            long criteria = table.getCriteria(weakenedRows.getInt(position));
-            IntArrayList dependents = witnesses.purgeDependents(weakenedRows.getInt(position));
-            for (int rank = 0; rank < dependents.size(); rank++) {
-                if (!Criteria.isNoWorse(criteria, states.getBestCriteria(dependents.getInt(rank)))) {
-                    queueRow(dependents.getInt(rank), 0);
-                }
-            }
-        }
-        clearList(movedRows);
-        clearList(weakenedRows);
-    }
-
     private void reviewQueuedRows(boolean expectsMoreZones) {
+        IntArrayList queuedRows = queue.rows;
         if (!queuedRows.isEmpty()) {
             index.refresh();
             index.sortByLocality(queuedRows);
@@ -345,7 +238,7 @@ final class LocalPruner {
             for (int position = 0; position < queuedRows.size(); position++) {
                 applyReview(queuedRows.getInt(position), results, position);
             }
-            clearList(queuedRows);
+            ReviewQueue.clearList(queuedRows);
             witnesses.compactIfSparse();
         }
         finders.forEach(finder -> finder.drainCounts(counters));
@@ -386,13 +279,11 @@ final class LocalPruner {
         states.setFlags(row, CHANGED, false);
         int slot = rows.getSlot(row);
         long[] allStreams = streams.getMask();
-        byte[] truck = null;
         for (int word = 0; word < allStreams.length; word++) {
             long shipped = states.getShippedWord(row, word) & allStreams[word];
             counters.filteredCount += Long.bitCount(states.getReachedWord(row, word) & allStreams[word] & ~shipped);
             for (long bits = shipped; bits != 0; bits &= bits - 1) {
-                truck = truck == null ? trucks.copyTruck(slot) : truck;
-                getLowestStream(word, bits).sendTruck(slot, truck);
+                getLowestStream(word, bits).sendTruck(slot);
             }
         }
     }
@@ -436,9 +327,9 @@ final class LocalPruner {
     private void tightenReach(int row) {
         boolean isShrunk = hasExcessivePadding(row, finders.getFirst().measureBorderDistance(table.getBall(row)));
         if (isShrunk) {
-            replaceRegion(row, table.getCriteria(row), readCloud(row), false);
+            queue.replaceRegion(row, table.getCriteria(row), readCloud(row), false);
         }
-        queueRow(row, NEEDS_SEARCH | (isShrunk ? NEW_BOUNDS : 0));
+        queue.queueRow(row, NEEDS_SEARCH | (isShrunk ? NEW_BOUNDS : 0));
     }
 
     private Ball readCloud(int row) {
@@ -447,10 +338,5 @@ final class LocalPruner {
 
     private CandidateStream getLowestStream(int word, long bits) {
         return streams.getStream(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
-    }
-
-    private static void clearList(IntArrayList list) {
-        list.clear();
-        list.trim(RETAINED_ROW_COUNT);
     }
 }

@@ -1,37 +1,38 @@
 package com.dellwyn.skyline.engine.candidate;
 
-import com.dellwyn.skyline.engine.storage.BlockStore;
+import com.dellwyn.skyline.engine.certificate.ReverseLists;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
  * By row, the witnesses of a truck and its <em>dependents</em>, which are the trucks that list it as a witness. A dependent that
- * drops a witness stays in that witness's list until the list is next read or is full. Reads of witnesses may be concurrent.
+ * drops a witness stays in that witness's list until the list is next read. Reads of witnesses may be concurrent.
  */
 final class WitnessTable {
     static final int MAX_WITNESS_COUNT = 8;
     static final int NONE = -1;
 
-    private final BlockStore<int[]> dependents = new BlockStore<>(int[]::new);
-    private final IntArrayList buffer = new IntArrayList();
+    private final ReverseLists dependents = new ReverseLists();
     private final int[] previousWitnesses = new int[MAX_WITNESS_COUNT];
 
     /** By row, its witnesses and then {@link #NONE}. */
     private int[] witnesses = {};
 
+    /** The size of {@code dependents} above which it is built again, or 0 before the first batch has ended. */
+    private int chunkLimit;
+
     /** Makes the other methods valid for the rows below {@code rowLimit}. */
     void reserveRows(int rowLimit) {
         int length = witnesses.length;
         if (rowLimit * MAX_WITNESS_COUNT > length) {
-            dependents.reserveSlots(rowLimit);
-            witnesses = Arrays.copyOf(witnesses, dependents.getSlotLimit() * MAX_WITNESS_COUNT);
+            witnesses = Arrays.copyOf(witnesses, (rowLimit + rowLimit / 4) * MAX_WITNESS_COUNT);
             Arrays.fill(witnesses, length, witnesses.length, NONE);
+            dependents.reserveSlots(witnesses.length / MAX_WITNESS_COUNT);
         }
     }
 
     long countBytes() {
-        return dependents.countBytes(Integer.BYTES) + (long) Integer.BYTES * witnesses.length;
+        return dependents.countBytes() + (long) Integer.BYTES * witnesses.length;
     }
 
     /** Returns {@link #NONE} from the truck's witness count on. */
@@ -45,61 +46,46 @@ final class WitnessTable {
         System.arraycopy(source, offset, witnesses, row * MAX_WITNESS_COUNT, MAX_WITNESS_COUNT);
         for (int position = offset; position < offset + MAX_WITNESS_COUNT && source[position] != NONE; position++) {
             if (!containsWitness(previousWitnesses, 0, source[position])) {
-                addDependent(source[position], row);
+                dependents.addSlot(source[position], row);
             }
         }
     }
 
-    /** Returns the dependents of {@code row}, possibly with repeats. The list is valid until the next call of any method. */
-    IntArrayList collectDependents(int row) {
-        int offset = dependents.getOffset(row);
-        int length = dependents.getLength(row);
-        int[] array = dependents.getArray();
-        buffer.size(length);
-        int[] elements = buffer.elements();
+    /** Replaces the contents of {@code result} with the dependents of {@code row}, possibly with repeats. */
+    void collectDependents(int row, IntArrayList result) {
+        result.clear();
+        dependents.collectSlots(row, result);
+        int[] elements = result.elements();
         int count = 0;
         // No branch, so that the cache misses overlap.
-        for (int position = offset; position < offset + length; position++) {
-            elements[count] = array[position];
-            count += containsWitness(witnesses, array[position] * MAX_WITNESS_COUNT, row) ? 1 : 0;
+        for (int position = 0; position < result.size(); position++) {
+            elements[count] = elements[position];
+            count += containsWitness(witnesses, elements[position] * MAX_WITNESS_COUNT, row) ? 1 : 0;
         }
-        buffer.size(count);
-        return buffer;
+        if (count < result.size()) {
+            result.size(count);
+            dependents.clearList(row);
+            for (int position = 0; position < count; position++) {
+                dependents.addSlot(row, elements[position]);
+            }
+        }
     }
 
-    /** Removes the outdated entries from the list of {@code row}, and then does what {@link #collectDependents} does. */
-    IntArrayList purgeDependents(int row) {
-        if (collectDependents(row).size() < dependents.getLength(row)) {
-            dependents.put(row, buffer.elements(), 0, buffer.size());
-        }
-        return buffer;
-    }
-
+    /** Builds the lists of dependents again once outdated entries have enlarged them by half. */
     void compactIfSparse() {
-        dependents.compactIfSparse();
-        buffer.clear();
-        buffer.trim(1 << 10);
-    }
-
-    private void addDependent(int row, int dependent) {
-        int length = dependents.getLength(row);
-        if (length >= BlockStore.UNIT && Integer.bitCount(length) == 1) {
-            int[] elements = collectDependents(row).elements();
-            IntArrays.quickSort(elements, 0, buffer.size());
-            int count = 0;
-            for (int position = 0; position < buffer.size(); position++) {
-                elements[count] = elements[position];
-                count += elements[position] != dependent && (count == 0 || elements[count - 1] != elements[count])
-                        ? 1
-                        : 0;
-            }
-            // After a smaller gain the list would soon be full again, so it grows instead.
-            if (4 * count <= 3 * length) {
-                dependents.put(row, elements, 0, count);
+        if (chunkLimit > 0 && dependents.getUsedChunkCount() <= chunkLimit) {
+            return;
+        }
+        if (chunkLimit > 0) {
+            dependents.clear();
+            for (int position = 0; position < witnesses.length; position++) {
+                if (witnesses[position] != NONE) {
+                    dependents.addSlot(witnesses[position], position / MAX_WITNESS_COUNT);
+                }
             }
         }
-        int end = dependents.extendBlock(row);
-        dependents.getArray()[end] = dependent;
+        chunkLimit =
+                dependents.getUsedChunkCount() * 3 / 2 + witnesses.length / (MAX_WITNESS_COUNT * MAX_WITNESS_COUNT) + 1;
     }
 
     private static boolean containsWitness(int[] array, int offset, int witness) {

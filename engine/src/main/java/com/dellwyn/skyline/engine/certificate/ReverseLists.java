@@ -7,12 +7,13 @@ import java.util.function.LongConsumer;
 
 /**
  * By rival, the slots of the partial and closed certificates that list it. Such a certificate needs no event from any other
- * truck, and its witnesses may be so far apart that a box around them would meet thousands.
+ * truck, and its witnesses may be so far apart that a box around them would meet thousands. Partitions list their witnesses
+ * in the same way.
  *
  * <p>A list may have repeated and outdated entries, since a certificate that drops a rival does not search that rival's list. A
  * changed rival empties its list, and the certificates that keep it add themselves again. Reads may be concurrent.
  */
-final class ReverseLists {
+public final class ReverseLists {
     /** A chunk has the position of the last entry of the list's previous chunk, and then its own entries. */
     private static final int CHUNK_SIZE = 8;
 
@@ -39,15 +40,15 @@ final class ReverseLists {
         allocationListener = byteCountListener;
     }
 
-    void reserveSlots(int slotLimit) {
+    public void reserveSlots(int slotLimit) {
         tails = IntArrays.grow(tails, slotLimit);
     }
 
-    long countBytes() {
+    public long countBytes() {
         return (long) Integer.BYTES * (tails.length + chunks.length);
     }
 
-    int getUsedChunkCount() {
+    public int getUsedChunkCount() {
         return usedChunkCount;
     }
 
@@ -56,13 +57,13 @@ final class ReverseLists {
     }
 
     /** Appends the list of {@code rivalSlot} to {@code result}. */
-    void collectSlots(int rivalSlot, IntArrayList result) {
+    public void collectSlots(int rivalSlot, IntArrayList result) {
         for (int tail = tails[rivalSlot]; tail != NONE; tail = chunks[tail & ~OFFSET_MASK]) {
             result.addElements(result.size(), chunks, (tail & ~OFFSET_MASK) + 1, tail & OFFSET_MASK);
         }
     }
 
-    void addSlot(int rivalSlot, int slot) {
+    public void addSlot(int rivalSlot, int slot) {
         int tail = tails[rivalSlot];
         if (tail == NONE || (tail & OFFSET_MASK) == OFFSET_MASK) {
             int chunk = allocateChunk();
@@ -73,7 +74,7 @@ final class ReverseLists {
         tails[rivalSlot] = tail;
     }
 
-    void clearList(int rivalSlot) {
+    public void clearList(int rivalSlot) {
         for (int tail = tails[rivalSlot]; tail != NONE; usedChunkCount--) {
             int chunk = tail & ~OFFSET_MASK;
             tail = chunks[chunk];
@@ -83,7 +84,7 @@ final class ReverseLists {
         tails[rivalSlot] = NONE;
     }
 
-    void clear() {
+    public void clear() {
         Arrays.fill(tails, NONE);
         end = CHUNK_SIZE;
         freeChunk = NONE;

@@ -6,14 +6,28 @@ public record Point(int x, int y, int z) {
     private static final double CM_PER_MILE = 160_934.4;
     public static final double EARTH_RADIUS_MILES = EARTH_RADIUS_CM / CM_PER_MILE;
 
+    /** Math and StrictMath each err by at most 1 ulp, so their coordinates differ by under a tenth of this many centimetres. */
+    private static final double ROUNDING_MARGIN_CM = 2e-5;
+
+    /** The result is that of StrictMath on every machine. That allocates, so it decides only the coordinates near a half. */
     public static Point fromE7(int latE7, int lonE7) {
         double lat = Math.toRadians(latE7 / 1e7);
         double lon = Math.toRadians(lonE7 / 1e7);
-        double parallelRadius = EARTH_RADIUS_CM * StrictMath.cos(lat);
-        return new Point(
-                (int) StrictMath.rint(parallelRadius * StrictMath.cos(lon)),
-                (int) StrictMath.rint(parallelRadius * StrictMath.sin(lon)),
-                (int) StrictMath.rint(EARTH_RADIUS_CM * StrictMath.sin(lat)));
+        double parallelRadius = EARTH_RADIUS_CM * Math.cos(lat);
+        double x = parallelRadius * Math.cos(lon);
+        double y = parallelRadius * Math.sin(lon);
+        double z = EARTH_RADIUS_CM * Math.sin(lat);
+        if (isNearHalf(x) || isNearHalf(y) || isNearHalf(z)) {
+            parallelRadius = EARTH_RADIUS_CM * StrictMath.cos(lat);
+            x = parallelRadius * StrictMath.cos(lon);
+            y = parallelRadius * StrictMath.sin(lon);
+            z = EARTH_RADIUS_CM * StrictMath.sin(lat);
+        }
+        return new Point((int) Math.rint(x), (int) Math.rint(y), (int) Math.rint(z));
+    }
+
+    private static boolean isNearHalf(double value) {
+        return Math.abs(value - Math.rint(value)) > 0.5 - ROUNDING_MARGIN_CM;
     }
 
     public long computeSquaredChord(int otherX, int otherY, int otherZ) {

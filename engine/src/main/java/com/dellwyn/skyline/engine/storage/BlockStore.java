@@ -139,19 +139,6 @@ public final class BlockStore<A> {
         }
     }
 
-    /** Adds one undefined element to the block of {@code slot}, and returns its index in the array, which may be new. */
-    public int extendBlock(int slot) {
-        int length = getLength(slot);
-        if (countUnits(length + 1) != countUnits(length)) {
-            int offset = allocateBlock(countUnits(length + 1));
-            System.arraycopy(array, getOffset(slot), array, offset, length);
-            remove(slot);
-            blocks[slot] = (long) offset << Integer.SIZE | length;
-        }
-        blocks[slot]++;
-        return getOffset(slot) + length;
-    }
-
     public void remove(int slot) {
         int unitCount = countUnits(getLength(slot));
         if (unitCount > 0) {

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.storage;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -48,6 +49,28 @@ public final class TruckStore {
         int length = TruckRecord.getByteCount(record);
         return length <= blocks.getLength(slot)
                 && Arrays.equals(blocks.getArray(), offset, offset + length, record, 0, length);
+    }
+
+    /** Returns whether a present truck has the id of {@code truck}. */
+    public boolean holdsId(int slot, byte[] truck) {
+        int offset = blocks.getOffset(slot);
+        return Arrays.equals(
+                blocks.getArray(),
+                offset + TruckRecord.ID_OFFSET,
+                offset + TruckRecord.getIdEnd(blocks.getArray(), offset),
+                truck,
+                TruckRecord.ID_OFFSET,
+                TruckRecord.getIdEnd(truck, 0));
+    }
+
+    /** Returns the length of a present truck. */
+    public int getByteCount(int slot) {
+        return blocks.getLength(slot);
+    }
+
+    /** Appends a present truck to {@code output}. */
+    public void writeTruck(int slot, ByteBuffer output) {
+        output.put(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot));
     }
 
     /** Returns a copy of a present truck. */

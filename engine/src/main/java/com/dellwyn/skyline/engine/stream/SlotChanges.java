@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.stream;
 
 import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.storage.TruckStore;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -14,7 +15,11 @@ public final class SlotChanges {
     public static final byte[] NONE = {};
 
     private static final int HEADER_BYTES = Integer.BYTES + Short.BYTES;
+
+    /** A buffer is kept for the next batch if it is this small, or if it is no larger than the maximum and two batches filled a quarter of it. */
     private static final int RETAINED_CAPACITY = 1 << 14;
+
+    private static final int MAX_RETAINED_CAPACITY = 1 << 19;
 
     /** Receives decoded changes. */
     public interface Visitor {
@@ -24,9 +29,19 @@ public final class SlotChanges {
     }
 
     private ByteBuffer buffer = wrap(NONE);
+    private int previousLength;
 
     public void addCandidate(int slot, byte[] truck) {
         addHeader(slot, truck.length).put(truck);
+    }
+
+    /** The same for the truck that {@code trucks} has in {@code slot}. */
+    public void addCandidate(int slot, TruckStore trucks) {
+        trucks.writeTruck(slot, addHeader(slot, trucks.getByteCount(slot)));
+    }
+
+    public long countBytes() {
+        return buffer.capacity();
     }
 
     public void addEmpty(int slot) {
@@ -41,7 +56,10 @@ public final class SlotChanges {
     public byte[] drain() {
         byte[] changes = isEmpty() ? NONE : new byte[buffer.position()];
         buffer.get(0, changes);
-        buffer = buffer.capacity() > RETAINED_CAPACITY ? wrap(NONE) : buffer.clear();
+        int maxCapacity =
+                Math.clamp(4L * Math.min(previousLength, changes.length), RETAINED_CAPACITY, MAX_RETAINED_CAPACITY);
+        previousLength = changes.length;
+        buffer = buffer.capacity() > maxCapacity ? wrap(NONE) : buffer.clear();
         return changes;
     }
 

@@ -63,7 +63,7 @@ final class PruningInvariantTest {
             slotCount = (int) pick(3, 8, 20, 60);
             valueCount = (int) pick(1, 2, 5, 100);
             supporters =
-                    Stream.generate(this::drawSupporter).limit(seed % 2 * 6).toArray(byte[][]::new);
+                    Stream.generate(this::drawSupporter).limit(seed % 2 * 6L).toArray(byte[][]::new);
         }
 
         /** Returns the number of pairs of a zone and a truck that it lacks. */
