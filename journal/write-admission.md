@@ -27,3 +27,44 @@ slower writers would shorten a tick. [At the target load](where-the-time-goes.md
 - **Classing writers by their admitted rate** made a steady writer that caught up look like the cause. Classing them by the offered rate starved a new writer, hence the share of 1/16.
 
 A burst of five times the capacity is late once in the model, by 2.4 s. The old window avoided that by pacing every burst, also on an idle machine.
+
+## Runs
+
+`anticorrelated` at scale 0.12 with one node, which shared 4 vCPUs with its driver: 7,200 updates/s, 17 s of warm-up and 18 s measured. **Each cell is one run on a shared machine.**
+The rows marked * ran side by side, on separate CPUs, at a load average of 200. The others ran one after the other, at 40 to 90. No verified answer was wrong.
+Cells are the maximum end-to-end delay / the maximum freshness, in seconds. "None" is `-Dskyline.ignoreLag=true`, and "old" is f4cf2960. All precede the next section's change.
+
+| case | window | none | old |
+| --- | --- | --- | --- |
+| `long-burst` | 0.44 / 0.36 | 0.47 / 0.37 | 28 / 4.0, at the highest of those load averages |
+| `replay` * | 2.0 / 0.83 | 0.72 / 0.44 | |
+| `surge` * | 0.59 / 0.35 | 1.1 / 0.92 | |
+| `surge`, in which another program took the window's CPUs | 9.7 / 2.6 | 0.98 / 0.92 | 0.53 / 0.47 |
+| `repricing` | 9.1 / 1.6 | 5.5 / 5.5 | 8.6 / 1.3 |
+| `repricing` * | 12.1 / 2.7 | 10.4 / 7.4 | |
+| `burst`, 5 times the rate * | 5.4 / 3.8 | 2.7 / 2.6 | 3.5 / 1.5 |
+| `heavy-writer` at 100,000/s *, for the steady writer | 8.8 / 4.7 | 27 / 27 | |
+| `slow-nodes`, 60% * | 9.0 / 2.0 | 4.9 / 4.4 | 3.7 / 2.7 |
+| `--fault slow-node`, three nodes at scale 0.01 *, end to end only | 3.0 | 6.7 | 20 to 23 in 0.6.0 |
+
+- In the `replay` run the freshness stayed under 0.9 s, yet acknowledgements took up to 1.1 s at p99. Whether the window or the shared CPUs caused that is not known.
+- The last row also has second evaluators and clients that leave a slow gateway. Both runs had violations of `late_server_flag` and `listing`, from their warm-up on, while the recorder stalled for 3 to 4.5 s.
+- **On a saturated machine the window buys freshness with end-to-end delay.** Long ticks are more efficient than short ones, so no admission drains a burst sooner, unless the overload lasts.
+
+At scale 1.0 with `long-burst`, while other programs took about 10 of 32 cores, it admitted 103,000 updates/s on 18 cores, with a freshness p99 of 1.1 s and an end-to-end delay of 10 s. There is no run without admission beside it.
+
+## A stall is no measure of the capacity
+
+With `slow-nodes`, the node used 0.99 cores instead of 1.25 while its writers waited. Each stall cut the estimated rate, which then grew by only 25% per round.
+The model showed the same with one stall every 2 s. The figures are the share of the remaining capacity that was used.
+
+| version | stalls of 400 ms | of 800 ms |
+| --- | --- | --- |
+| as above | 84% | 53% |
+| the queue starts at up to 1.75 times the rate while the delay is short | 86% | 62% |
+| at up to 2.5 times; two other tests failed | 90% | 69% |
+| 1.75 times, and the rate returns to its decaying peak when the backlog ends | 94% | 82% |
+| **the same with 1.5 times,** because a steady writer waited for 1 s with 1.75 | **92%** | **83%** |
+
+One stalled tick with little input also looked like a fixed cost, which turned admission off until the lag was 6 s. `FixedCost` now needs two in a row.
+The limit was chosen in the model alone, and the table of runs was not repeated.

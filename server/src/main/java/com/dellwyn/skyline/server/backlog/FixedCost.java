@@ -22,17 +22,23 @@ final class FixedCost {
     private long referenceDurationNs;
     private long referenceEndNs;
 
+    private boolean wasLastTickEvidence;
     private long fixedDurationNs;
 
     void addTick(long inputSize, long durationNs, long nowNs) {
+        boolean isEvidence = durationNs >= MIN_DURATION_NS
+                && inputSize <= MAX_INPUT_SHARE * referenceSize
+                && durationNs >= MIN_DURATION_SHARE * referenceDurationNs
+                && MIN_DURATION_SHARE * durationNs <= referenceDurationNs;
+        // A single such tick can be a pause of the process.
+        boolean isConfirmed = isEvidence && wasLastTickEvidence;
+        wasLastTickEvidence = isEvidence;
         if (durationNs < MIN_DURATION_NS) {
             fixedDurationNs = 0;
             referenceDurationNs = 0;
-        } else if (inputSize <= MAX_INPUT_SHARE * referenceSize
-                && durationNs >= MIN_DURATION_SHARE * referenceDurationNs
-                && MIN_DURATION_SHARE * durationNs <= referenceDurationNs) {
+        } else if (isConfirmed) {
             fixedDurationNs = durationNs;
-        } else {
+        } else if (!isEvidence) {
             fixedDurationNs = Math.min(fixedDurationNs, durationNs);
             if (durationNs > referenceDurationNs || nowNs - referenceEndNs > REFERENCE_LIFETIME_NS) {
                 referenceSize = inputSize;

@@ -37,8 +37,11 @@ final class WriteAdmission {
     private static final Duration WRITER_RETENTION = Duration.ofSeconds(60);
     private static final int MAX_WRITER_COUNT = 50_000;
 
-    /** Queued requests start at this multiple of the estimated rate. All at once would leave the engines idle between two ticks. */
-    private static final double PACING_FACTOR = 1.25;
+    // Queued requests start at a multiple of the estimated rate, which is higher while the delay is short. All at once
+    // would
+    // leave the engines idle between two ticks.
+    private static final double MIN_PACING_FACTOR = 1.25;
+    private static final double MAX_PACING_FACTOR = 1.5;
 
     private static final Status REFUSAL = Status.RESOURCE_EXHAUSTED.withDescription(
             "this client's updates arrive faster than answers can include them; retry later");
@@ -72,7 +75,7 @@ final class WriteAdmission {
         }
     }
 
-    private final WriteWindow window = new WriteWindow();
+    private final WriteWindow window;
     private final WriterClass steadyWriters = new WriterClass(STEADY_TARGET);
     private final WriterClass surgingWriters = new WriterClass(SURGE_TARGET);
 
@@ -92,6 +95,7 @@ final class WriteAdmission {
         this.timer = timer;
         this.nanoClock = nanoClock;
         lastPollNs = nanoClock.getAsLong();
+        window = new WriteWindow(lastPollNs);
     }
 
     /** {@code partitions} returns the probable partition of the update at an index, or a negative value. */
@@ -187,7 +191,9 @@ final class WriteAdmission {
         isPollScheduled = false;
         long nowNs = nanoClock.getAsLong();
         pollIfDue(nowNs);
-        pacingAllowance += PACING_FACTOR * window.getRate() * (nowNs - scheduledNs) / 1e9;
+        double pacingFactor = Math.clamp(
+                (double) STEADY_TARGET.toNanos() / window.getLastDelayNs(), MIN_PACING_FACTOR, MAX_PACING_FACTOR);
+        pacingAllowance += pacingFactor * window.getRate() * (nowNs - scheduledNs) / 1e9;
         boolean isLimited = !window.getLimitedPartitions().isEmpty();
         for (WriterClass writers : List.of(steadyWriters, surgingWriters)) {
             while (!writers.queue().isEmpty() && (!isLimited || (pacingAllowance > 0 && hasCapacity(writers)))) {

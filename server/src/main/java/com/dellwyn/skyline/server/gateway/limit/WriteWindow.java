@@ -28,6 +28,9 @@ final class WriteWindow {
     /** While requests wait and no engine has a backlog, the rate cannot be measured, and doubles in this time. */
     private static final long DOUBLING_TIME_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
+    /** When a backlog ends, the rate returns to its recent peak, because a single stall says nothing about the capacity. */
+    private static final long PEAK_TIME_CONSTANT_NS = TimeUnit.MILLISECONDS.toNanos(3_500);
+
     /** In updates per second. */
     private static final double MIN_RATE = 50;
 
@@ -44,6 +47,7 @@ final class WriteWindow {
     private long lastBacklogNs;
     private long lastPollNs;
     private double rate = MIN_RATE;
+    private double peakRate;
 
     /** By Little's law, the content behind the last applied interval and the delay of its tick give the rate. */
     private Interval lastApplied = new Interval(0, newCounts, newCounts, 0);
@@ -55,9 +59,17 @@ final class WriteWindow {
         return limitedPartitions;
     }
 
+    WriteWindow(long nowNs) {
+        lastPollNs = nowNs;
+    }
+
     /** Returns updates per second. */
     double getRate() {
         return rate;
+    }
+
+    long getLastDelayNs() {
+        return lastDelayNs;
     }
 
     /** Returns the time from the acknowledgement of an update that is admitted now until answers include it. */
@@ -104,6 +116,11 @@ final class WriteWindow {
             rate = Math.max(MIN_RATE, updateCount * 1e9 / lastDelayNs);
         } else if (nowNs - lastBacklogNs > UNREPORTED_AGE_NS + UNMEASURED_DELAY_NS) {
             rate *= Math.pow(2, (double) (nowNs - lastPollNs) / DOUBLING_TIME_NS);
+        }
+        peakRate *= Math.exp((double) (lastPollNs - nowNs) / PEAK_TIME_CONSTANT_NS);
+        if (ageNs == 0) {
+            rate = Math.max(rate, peakRate);
+            peakRate = rate;
         }
         lastPollNs = nowNs;
     }

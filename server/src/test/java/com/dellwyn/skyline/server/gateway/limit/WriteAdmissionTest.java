@@ -46,6 +46,7 @@ final class WriteAdmissionTest {
     private CpuState cpuState = CpuState.CPU_BUSY;
     private int capacity = 2 * STEADY_RATE;
     private Duration fixedCost = Duration.ZERO;
+    private Duration nextStall = Duration.ZERO;
     private int queuedCount;
     private long oldestAcknowledgementNs;
     private long maxLagMs;
@@ -126,6 +127,20 @@ final class WriteAdmissionTest {
 
         assertThat(maxLagMs).isLessThan(PROMISED_LAG_MS);
         assertThat(steadyWriter.admittedCount).isGreaterThan(40L * capacity * 85 / 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 800})
+    void engineWithStallsKeepsMostOfItsCapacity(int stallMs) {
+        steadyWriter.rate = 3 * STEADY_RATE / 2;
+        capacity = steadyWriter.rate;
+        for (int count = 0; count < 20; count++) {
+            simulation.schedule(Duration.ofMillis(2_000L * count), () -> nextStall = Duration.ofMillis(stallMs));
+        }
+
+        runLoad(40);
+        assertThat(maxLagMs).isLessThan(PROMISED_LAG_MS);
+        assertThat(steadyWriter.admittedCount).isGreaterThan(20L * capacity * (2_000 - stallMs) / 1_000 * 80 / 100);
     }
 
     @Test
@@ -227,7 +242,8 @@ final class WriteAdmissionTest {
             return;
         }
         long acknowledgementNs = oldestAcknowledgementNs;
-        Duration duration = fixedCost.plusMillis(1_000L * queuedCount / capacity);
+        Duration duration = fixedCost.plus(nextStall).plusMillis(1_000L * queuedCount / capacity);
+        nextStall = Duration.ZERO;
         queuedCount = 0;
         meter.startInput();
         simulation.schedule(duration, () -> {
