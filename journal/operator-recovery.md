@@ -51,8 +51,12 @@ Three nodes on 4 shared vCPUs, 120 partitions, 4,000 trucks, two nodes killed an
 
 Both later times include 2 s in which the command lets groups elect leaders. Each is one run on a loaded host.
 
-With 300,000 trucks and one survivor it took 41.4 s. Every repair scans all partitions, and then asks each for all of its own ids on the Raft thread, so the work is partitions times trucks.
-Not tried: one scan per partition that serves all repairs, and sending an id only to the partitions that its pointers name.
+With 300,000 trucks and one survivor it took 41.4 s. Every repair scanned all partitions, and then asked each for all of its own ids on the Raft thread, so the work was partitions times trucks.
+
+Now one scan per partition serves all repairs (`ClaimReader`), and an id goes only to the partitions whose Bloom filter (`IdFilter`) or whose pointers name it.
+The same case took 24.9 s and 80 CPU seconds at 7cc69796, and the export then had each of the 300,000 trucks once. That is one run on 4 vCPUs of a host with a load average of 105.
+A control run of the old repair was starved by another job, and timed out after 97 CPU seconds with no partition serving. So 41.4 s, from another host, is the only time to compare with.
+The calls still grow with the square of the partitions. Not measured: 5,000,000 trucks.
 
 ## Bugs of the first version
 
