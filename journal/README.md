@@ -20,6 +20,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Engine mechanisms and parameters](comparisons.md)
 - [The worst draws of the sweep](sweep-outliers.md)
 - [A regression on `hotspot`](hotspot-regression.md)
+- [What grows with the scale, and what holds the memory](engine-growth-and-memory.md)
 - [Scaling out](scale-out.md)
 - [Gray faults, and what clients notice of a fault](gray-faults-and-targets.md)
 

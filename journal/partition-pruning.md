@@ -12,7 +12,7 @@ A partition ran the zones' certificate code, with witnesses only, to learn one t
 
 ## Method
 
-The figures are CPU time per update from a harness that runs the partitions and the assemblers of the engine benchmark without evaluators, with ticks of 50 ms and seed 101.
+The figures are CPU time per update from a scratch harness, not committed, that runs the partitions and the assemblers of the engine benchmark without evaluators, with ticks of 50 ms and seed 101.
 `bench/engine/run` reports the same counts as `partition_reviews`, `partition_searches` and `filter_tests`. Each is a single run on 4 vCPUs of a 32-vCPU Xeon. **The machine was shared**, at a load average of 15 to 110, so
 times differ by up to 30% between equal runs. Counts are deterministic. Runs that are compared ran within minutes of each other, mostly at the same time.
 

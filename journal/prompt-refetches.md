@@ -29,7 +29,7 @@ A full-load run of `anticorrelated` had 3 in 30 s. So refetches were already rar
 The generation that a zone waits for has a flag. A node that receives it starts a tick of that zone's partitions. Entries are applied only when their epoch closes, so this tick seals the
 last epoch again, with the new generation and the exposed trucks. The zone runs a tick for each such batch, and publishes the same epoch one round trip later.
 
-`RefetchTest` counts the cuts of a simulated zone through more than ten refetches. None is skipped, and the test fails without the partitions' extra tick. The duration was not measured on real processes.
+`RefetchTest` counts the cuts of a simulated zone through more than ten refetches. At most one of 200 is missing, and 19 are without the partitions' extra tick. The duration was not measured on real processes.
 One-core nodes send feedback on a timer, which still delays a refetch there.
 
 ## Fewer reviews of filters
