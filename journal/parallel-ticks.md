@@ -31,6 +31,9 @@ Under the simulation's virtual clock no step is long, so a seed still gives the 
 The zone was on time from the third tick, without a refetch. **Wrong guess:** that the rebuild from scratch keeps a zone late. It takes 0.74 CPU seconds per second of backlog,
 which is no more than the events of the same updates. A zone stayed late because it had less than one core, or used only one.
 
+With 2 zones of up to 140,000 candidates, the spans were 517, 202, 102 and 70 ms. 12% of that CPU time is still serial: the index's new layout 2.8%, regrouping 1.5%, and no other step over 1%.
+Those steps and the assembly were left on one thread.
+
 ## Groups and equal pickups
 
 `carrier-repricing` with `full-density` at scale 0.5, in the tick in which 25,000 parked trucks change their price:
@@ -46,6 +49,20 @@ One evaluation for all equal *queries* was not built. An evaluation already serv
 values, which are 7% of a zone's time on `depot`, and sharing them would need a leader among the queries that changes with every move.
 
 `dominant-pickups,dominant-churn` at scale 0.5 has ticks of 420 to 610 ms of CPU time when all 8 dominant trucks change, and spans of 114 to 164 ms. So the state beneath a dominant truck is not kept.
+
+## A surge
+
+`surge` with `full-density` at scale 0.5 took 11.6 cores in 8 zones with ticks of 100 ms, nearly all in one zone, and 36% of it in the exact products before and after each change.
+At scale 0.15, a product had 13 pickups, 43 listed rivals, 12 undecided ones, and 6.6 that it applied. 28% of the compared pickups had the truck as a member.
+
+| change | result | verdict |
+| --- | --- | --- |
+| The unchanged rivals are multiplied once for both states | 252 to 227 µs per update at scale 0.15, side by side | Kept. The last bit can then differ from a scan's, so a value within 1e-12 of a window's threshold is evaluated as before. |
+| A multiplication by the inverse of a rival's weight instead of a division | 227 to 202 µs, in a run whose other stages were 3 to 11% faster too | Not kept: users would see 0.5000000000000001 for 0.5. |
+| Longer ticks | The hot zone took 1,255 ms of CPU time after a gap of 100 ms, 1,974 ms after 300 ms, and 2,440 to 2,950 ms after 500 ms. | Kept, as a rule of the cut's pace |
+
+Nearly every open truck of such a zone changes in every tick, so its cost follows the number of ticks. **Parallel ticks made that worse:** the pace followed the wall-clock time of a tick, which threads keep short
+by using more cores. A zone above 2 cores now takes every fourth epoch, and above 5 cores every eighth. For the same reason, frequent moves in a dense zone wait for its next tick: each group reads all dense trucks.
 
 ## Moves
 

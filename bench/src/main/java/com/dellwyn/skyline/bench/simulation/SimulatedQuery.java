@@ -133,6 +133,10 @@ public final class SimulatedQuery implements AnswerSink {
         return request;
     }
 
+    int getTotalCount() {
+        return totalCount;
+    }
+
     Map<String, Double> getProbabilities() {
         return members.values().stream().collect(Collectors.toMap(Member::getTruckId, Member::getProbability));
     }
