@@ -87,6 +87,33 @@ class CrowdedFleetTest {
         assertThat(evaluator.countEvents()).isBetween(1L, 200L * 64);
     }
 
+    /** The sectors across a road reach to the other road, and each cloud overlaps dozens. */
+    @Test
+    void trucksOnRoadsKeepExactAnswersAsTheyDrive() {
+        int truckCount = 1_500;
+        double[] offsets = random.doubles(truckCount, -0.2, 0.2).toArray();
+        List<Truck.Builder> trucks =
+                IntStream.range(0, truckCount).mapToObj(this::drawCriteria).toList();
+        IntStream.range(0, truckCount).forEach(slot -> putOnRoad(slot, trucks.get(slot), offsets[slot]));
+        verifyBatch();
+        for (int index = 0; index < 12; index++) {
+            double latOffset = index % 3 == 0 ? 0 : random.nextDouble(-0.3, 0.8);
+            openQuery(LAT + latOffset, LON + random.nextDouble(-0.2, 0.2), index % 2 == 0 ? 0.01 : 0.3);
+        }
+
+        int batchCount = 15;
+        int batchSize = 100;
+        for (int batch = 0; batch < batchCount; batch++) {
+            random.ints(batchSize, 0, truckCount).forEach(slot -> {
+                offsets[slot] += random.nextDouble(-0.01, 0.01);
+                putOnRoad(slot, trucks.get(slot), offsets[slot]);
+            });
+            verifyBatch();
+        }
+
+        assertThat(evaluator.countEvents()).isBetween(1L, 24L * batchCount * batchSize);
+    }
+
     /** Each arrival is a new rival of each earlier truck. */
     @Test
     void anArrivalOfManyStrongTrucksIsNotAppliedAsEvents() {
@@ -147,6 +174,16 @@ class CrowdedFleetTest {
         verifyBatch();
 
         assertThat(queries.getFirst().getProbabilities()).containsOnlyKeys("T1");
+    }
+
+    private void putOnRoad(int slot, Truck.Builder truck, double lonOffset) {
+        double lat = LAT + 0.5 * (slot % 2);
+        putTruck(
+                slot,
+                truck.clearFixes(),
+                drawFix(lat, LON + lonOffset, 1e-4),
+                drawFix(lat, LON + lonOffset + 0.005, 1e-4),
+                drawFix(lat, LON + lonOffset + 0.01, 1e-4));
     }
 
     private void parkTruck(int slot) {
