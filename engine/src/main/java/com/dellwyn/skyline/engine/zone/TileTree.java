@@ -22,6 +22,9 @@ final class TileTree {
     /** Each move may enlarge tiles, so a tree follows at most one for this many queries. */
     private static final int QUERIES_PER_MOVE = 16;
 
+    /** A partial certificate needs a search and a watch for each member, which cost about two more proofs. */
+    private static final int CERTAIN_TILE_WEIGHT = 2;
+
     final Query[] queries;
     final Query[] detailedQueries;
     final Query[] windowQueries;
@@ -151,7 +154,10 @@ final class TileTree {
         return true;
     }
 
-    /** Returns the number of pickups below {@code block} for which {@code certificate} lists no witness, or any from {@code limit} on. */
+    /**
+     * Returns the number of pickups below {@code block} for which {@code certificate} lists no witness, plus a weight for each tile in
+     * which it lists no rival at all. From {@code limit} on, the result is only a lower bound.
+     */
     int countReachedPickups(int block, Certificate certificate, TileBlock scratch, int limit) {
         int lanes = usedLanes[block] & certificate.projectTiles(scratch, balls, block * FLOAT_COUNT);
         if (lanes == 0) {
@@ -159,7 +165,8 @@ final class TileTree {
         }
         int verdicts = certificate.classifyTiles(scratch, certificate.getRivalCount(), lanes);
         lanes &= ~verdicts;
-        int count = Integer.bitCount(lanes & (~innerLanes[block] | verdicts >>> WIDTH));
+        int count = Integer.bitCount(lanes & ~innerLanes[block])
+                + CERTAIN_TILE_WEIGHT * Integer.bitCount(lanes & verdicts >>> WIDTH);
         for (lanes &= innerLanes[block]; lanes != 0 && count < limit; lanes &= lanes - 1) {
             count += countReachedPickups(
                     childBlocks[block * WIDTH + Integer.numberOfTrailingZeros(lanes)],
