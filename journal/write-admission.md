@@ -68,3 +68,9 @@ The model showed the same with one stall every 2 s. The figures are the share of
 
 One stalled tick with little input also looked like a fixed cost, which turned admission off until the lag was 6 s. `FixedCost` now needs two in a row.
 The limit was chosen in the model alone, and the table of runs was not repeated.
+
+## At the target load
+
+`realtime` on 57 machines, at 5671ddd5 and so before the last section's change, acknowledged 727,000 of 1,000,000 updates/s, against 572,000 with the old admission and engines. Writers still waited for 307 ms on average, while the coordinators were 42% idle.
+The slowest zones had lost their second evaluators. The presumed cause is that a zone which catches up on all threads made its node count as saturated: 75% of its cores for 300 ms sufficed.
+A single node now counts only if it also has no idle time, and after 1.5 s of backlog. **That change has only unit tests.**

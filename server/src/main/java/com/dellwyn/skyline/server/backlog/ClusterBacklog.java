@@ -61,9 +61,13 @@ public record ClusterBacklog(Map<Integer, Long> agesNs, Set<Integer> overloadedP
         int majorityState = findMajorityState(hosts);
         Map<String, Engine> fastestEngines = new HashMap<>();
         for (BacklogReport host : hosts) {
-            // A node that lacks CPU time while most others do not is slow, unless its own work uses that time.
-            boolean isSaturated = host.getCpuState() == CpuState.CPU_BUSY
-                    || (host.getCpuState() != CpuState.CPU_FREE && host.getCpuStateValue() <= majorityState);
+            // A node that lacks CPU time while most others do not is slow, or catches up after a pause, unless its own
+            // work keeps using that time.
+            int requiredState = host.getCpuState() == CpuState.CPU_STALLED
+                    ? CpuState.CPU_STALLED_VALUE
+                    : CpuState.CPU_CONTENDED_VALUE;
+            boolean isSaturated = (host.getCpuState() == CpuState.CPU_BUSY && host.getSheddingFailed())
+                    || (host.getCpuState() != CpuState.CPU_FREE && majorityState >= requiredState);
             for (Backlog backlog : backlogs.apply(host)) {
                 fastestEngines.merge(
                         backlog.getEngineName(),

@@ -14,6 +14,10 @@ final class CpuMonitor {
     private static final long STATE_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
     private static final double MIN_BUSY_SHARE = 0.75;
+
+    /** Under a CPU quota, the machine has idle time that the process may not use. */
+    private static final double MIN_THROTTLED_SHARE = 0.9;
+
     private static final double MIN_STALLED_SHARE = 0.25;
     private static final double MAX_CONTENDED_IDLE_SHARE = 0.15;
 
@@ -64,14 +68,16 @@ final class CpuMonitor {
 
     private CpuState classifyInterval(Sample first, Sample last) {
         long durationNs = last.timeNs() - first.timeNs();
-        if (last.times().processNs() - first.times().processNs() >= MIN_BUSY_SHARE * coreCount * durationNs) {
+        double ownShare = (double) (last.times().processNs() - first.times().processNs()) / coreCount / durationNs;
+        long idleTicks = last.times().idleTicks() - first.times().idleTicks();
+        long totalTicks = last.times().totalTicks() - first.times().totalTicks();
+        boolean isContended = idleTicks < MAX_CONTENDED_IDLE_SHARE * totalTicks;
+        if (ownShare >= (isContended ? MIN_BUSY_SHARE : MIN_THROTTLED_SHARE)) {
             return CpuState.CPU_BUSY;
         }
         if (last.stalledNs() - first.stalledNs() >= MIN_STALLED_SHARE * durationNs) {
             return CpuState.CPU_STALLED;
         }
-        long idleTicks = last.times().idleTicks() - first.times().idleTicks();
-        long totalTicks = last.times().totalTicks() - first.times().totalTicks();
-        return idleTicks < MAX_CONTENDED_IDLE_SHARE * totalTicks ? CpuState.CPU_CONTENDED : CpuState.CPU_FREE;
+        return isContended ? CpuState.CPU_CONTENDED : CpuState.CPU_FREE;
     }
 }

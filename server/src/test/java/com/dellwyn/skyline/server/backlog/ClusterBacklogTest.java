@@ -19,7 +19,8 @@ final class ClusterBacklogTest {
     @ParameterizedTest
     @CsvSource({
         "CPU_FREE,      CPU_BUSY,      false",
-        "CPU_BUSY,      CPU_FREE,      true",
+        "CPU_BUSY,      CPU_FREE,      false",
+        "CPU_BUSY,      CPU_CONTENDED, true",
         "CPU_CONTENDED, CPU_FREE,      false",
         "CPU_CONTENDED, CPU_CONTENDED, true",
         "CPU_STALLED,   CPU_CONTENDED, false",
@@ -53,6 +54,17 @@ final class ClusterBacklogTest {
         assertThat(findOverloaded(
                         slower, faster.toBuilder().setSheddingFailed(true).build()))
                 .containsExactly(7);
+    }
+
+    @Test
+    void singleNodeIsOverloadedOnlyIfItsOwnWorkKeepsItBusy() {
+        BacklogReport.Builder late =
+                createReport(CPU_BUSY, "a", 2_000).toBuilder().setSheddingFailed(true);
+        BacklogReport other = createReport(CPU_FREE, "b", 0);
+
+        assertThat(findOverloaded(late.build(), other)).containsExactly(7);
+        assertThat(findOverloaded(late.setCpuState(CPU_CONTENDED).build(), other))
+                .isEmpty();
     }
 
     @Test

@@ -16,7 +16,13 @@ final class CpuMonitorTest {
     private long nowNs;
 
     @ParameterizedTest
-    @CsvSource({"90, 5, 0, CPU_BUSY", "30, 5, 0, CPU_CONTENDED", "30, 60, 50, CPU_STALLED", "60, 30, 5, CPU_FREE"})
+    @CsvSource({
+        "80, 5, 0, CPU_BUSY",
+        "95, 70, 0, CPU_BUSY",
+        "30, 5, 0, CPU_CONTENDED",
+        "30, 60, 50, CPU_STALLED",
+        "80, 20, 5, CPU_FREE"
+    })
     void stateFollowsTheLoadAndOutlastsAShortIdleTime(
             int processPercent, int idlePercent, int stalledPercent, CpuState expectedState) {
         addSamples(10, 10, 90, 0);
