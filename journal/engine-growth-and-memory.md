@@ -20,7 +20,7 @@ The large runs measure only 2 to 3 s after a warm-up of 3 to 4 s. The small ones
 The growth is 55 to 70%. The partitions' term was 17 µs plus 5 for each reached zone, and is now 2 to 5 µs in all, so it explains only 2 µs of the 25 to 32.
 
 **The output itself doubles.** Eight times the queries get twice the answer entries per update, because an answer grows with the fleet. In the profile, comparing certificates with queries
-grew from 11.4 to 22.0 µs, building certificates from 11.1 to 18.1, and the rest of the events from about 11 to 15. Events per update rose by a third.
+grew from 11.4 to 22.0 µs, building certificates from 6.4 to 10.5, and the rest of the evaluation from 20 to 31. Events per update rose by a third.
 
 **Wrong guess:** that fewer, larger zones would flatten it. Twelve zones ship 28% less than 32, but were no cheaper: the copies that they save are the cheap ones, and a move scans a larger zone.
 A full-load run of other processes overlapped that row, which probably inflated it. So larger zones save memory (5.9 million candidates instead of 8.0), and no CPU time.

@@ -43,6 +43,11 @@ Scale 0.5, 20 partitions, 12 zones; before, and after all changes of this entry.
 
 About 250 of those bytes per truck are its record, which did not change. The first build is no cheaper: about 8 µs per truck.
 
+**Small fleets ship slightly more.** With the settings of the cost table, `independent` ships 1.11 changes per update instead of 1.08, `anticorrelated` 1.38 instead of 1.34,
+`metro` 1.29 instead of 1.18, and `realtime` 1.57 instead of 1.45. Their land is small, so the padding and the least separation of 1 km probably weigh more.
+
+The cost table ran with the new seed 7307 on every row but `port-pickups`, and verified 255 answers. Partitions took 2.0 to 8.0 µs per update, where [the baseline](real-fleet-workloads.md#baseline-of-the-engine) has 11 to 41.
+
 ## Each change by itself
 
 | change | workload | without | with |
