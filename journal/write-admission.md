@@ -68,6 +68,7 @@ The model showed the same with one stall every 2 s. The figures are the share of
 
 One stalled tick with little input also looked like a fixed cost, which turned admission off until the lag was 6 s. `FixedCost` now needs two in a row.
 The limit was chosen in the model alone, and the table of runs was not repeated.
+One later run of `slow-nodes` had a maximum of 22 s and a freshness of 5.1 s. Another program had priority on its CPUs, and the node got 0.74 cores, so it shows nothing about this change.
 
 ## At the target load
 

@@ -156,8 +156,11 @@ class Watcher:
         cut: list[int] = []
         while (message := await socket.receive()).type == aiohttp.WSMsgType.TEXT:
             frame = json.loads(message.data)
-            if "cut_delta" in frame:
-                frame["cut"] = cut = [sum(pair) for pair in itertools.zip_longest(cut, frame["cut_delta"], fillvalue=0)]
+            if delta := frame.get("cut_delta"):
+                # While partitions are added, a cut can also be shorter than the previous one.
+                cut = [sum(pair) for pair in itertools.zip_longest(cut[: len(delta)], delta, fillvalue=0)]
+            if delta is not None:
+                frame["cut"] = cut
             self._apply_frame(frame)
         raise SkylineError("UNAVAILABLE", f"the connection to {url} closed")
 

@@ -58,6 +58,32 @@ class CutOffTest(unittest.IsolatedAsyncioTestCase):
         self.assertNotEqual(*self.watched_hosts)
 
 
+class CutDeltaTest(unittest.IsolatedAsyncioTestCase):
+    async def send_deltas(self, request: web.Request) -> web.WebSocketResponse:
+        socket = web.WebSocketResponse()
+        await socket.prepare(request)
+        async for message in socket:
+            if subscribe := message.json().get("subscribe"):
+                answer = {"query_id": subscribe["query_id"], "revision": 1, "upserts": [], "removals": []}
+                frame = {"stale": False, "sent_at_ms": 0, "answers": []}
+                for delta in ([5, 6, 70], [1, 1], [0, 0, 71]):
+                    await socket.send_json({**frame, "cut_delta": delta})
+                await socket.send_json({**frame, "cut_delta": [], "answers": [{**answer, "reset": True}]})
+        return socket
+
+    async def test_shorter_delta_shortens_the_cut(self) -> None:
+        application = web.Application()
+        application.add_routes([web.get("/v1/watch", self.send_deltas)])
+        url = str((await self.enterAsyncContext(TestServer(application))).make_url("/"))
+        query = (await self.enterAsyncContext(SkylineClient([url]))).subscribe(QUERY)
+
+        async with asyncio.timeout(60):
+            while not query.cut:
+                await asyncio.sleep(0.02)
+
+        self.assertEqual(list(query.cut), [6, 7, 71])
+
+
 class ScriptedGatewayTest(unittest.IsolatedAsyncioTestCase):
     """The gateway answers each subscribe once, and no one-shot query. Under /failing, each request fails."""
 
