@@ -54,6 +54,32 @@ Builds and snapshots took 1.5 of the partitions' 3.3 cores. The simulation did n
 - Each failure doubles the time until the return, up to 96 s.
 - Zones return in waves of eight partitions.
 
+The next run had about 300 changes per node, in bursts, and its worst intervals (a p99 of 500 ms instead of 280) were those with a burst. With one evaluator per zone, every other replica is cold,
+so leaving after a stall of 0.35 s costs more than it saves. The limit is now nine epochs. Waiting eight rounds instead delayed the recovery from a power loss beyond its bound in `ZoneSimulationTest`. This last change has not run at the full load.
+
+## At the full load
+
+`anticorrelated` at scale 1.0 on three nodes with 40 partitions, on a 32-vCPU Xeon, with a profiler sampling every 10 ms. **Other programs took 38% of the cores in both runs, and under 7% were idle,**
+so neither is a baseline, and the target of 200 ms was neither met nor tested. The builds also differ by other work on the engines and the flush.
+
+| | oscillating, second evaluators mostly shed (ed291560) | fixed, one evaluator (500eaebc) |
+| --- | --- | --- |
+| end to end p50 / p99, ms | seconds; the load was not held | 209 / 438, and 186 / 274 in the best 5 s |
+| server cores, of which partitions' engines | 15.7, 3.4 | 14.6, 1.2 |
+| mean write, ms | 168 | 58 |
+| mean wait for the epoch's end and the seal | 39 and 14 | 24 and 2 |
+| mean wait in the zone, and its tick | 79 and 97 | 39 and 49 |
+| mean wait for the flush | 52 | 20 |
+| collections per node | 10% of the time | 6%: 2.6 pauses a second, of 22 ms |
+
+**Waiting for the slowest partition** cost at most 14 ms on average in the second run. That is the zone's wait of 39 ms, less 25 ms for its stride of two epochs, and it includes the wait for a core. The p99 of that wait was 125 ms.
+
+What remains above 200 ms is the stride. Zones needed 42 ms of CPU time per tick, so all took every second epoch, and the gateways flush at even epochs too. An update then waits up to 100 ms before any work begins.
+Epochs of 40 ms, or shorter ticks in the zones, are the next things to try on an idle machine.
+
+**Raft** took 0.6 cores for 180,000 applied updates a second, or 0.2 per thread. Applying took 0.37, of which parsing 0.07, the rows' cache misses 0.05 and the writers' numbers 0.05. The copy of rows for new engines took 0.09, and has left that thread.
+Nothing else was changed there, because no other single cost reaches 1% of the server.
+
 ## Wrong guess
 
 That a clock which "only rises" needs no storage. It starts at the wall clock, but the logs keep their epochs. After one start with a clock that was an hour ahead, and a later restart of all nodes,

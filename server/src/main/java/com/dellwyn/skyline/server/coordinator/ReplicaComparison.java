@@ -12,13 +12,17 @@ import java.util.OptionalInt;
  * thread-safe.
  */
 final class ReplicaComparison {
-    /** In ticks of the schedule. A round is one tick too. */
-    private static final int MAX_LAG_TICKS = 4;
+    /**
+     * In ticks of the schedule, like a round. A shorter stall costs less than the build of an engine on a replica that no zone
+     * reads yet.
+     */
+    private static final int MAX_LAG_TICKS = 9;
 
+    /** After a pause of this node, the responses of the first rounds may still be unread. */
     private static final int MIN_LAGGING_ROUNDS = 3;
 
     /** If the local replica lags, so does the whole node as a rule, and no other source would help its zones. */
-    private static final int MIN_LOCAL_LAGGING_ROUNDS = 20;
+    private static final int MIN_LOCAL_LAGGING_ROUNDS = 15;
 
     /** A zone returns to a preferred replica that has been level for this long, doubled for each recent failure. */
     private static final int MIN_LEVEL_ROUNDS = 60;

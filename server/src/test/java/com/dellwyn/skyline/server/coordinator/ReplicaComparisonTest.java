@@ -14,7 +14,7 @@ class ReplicaComparisonTest {
 
     @Test
     void replicasThatStallTogetherDoNotFail() {
-        recordRounds(100, 500, 498, 500);
+        recordRounds(100, 500, 492, 500);
         assertThat(PREFERRED_IDS).noneMatch(comparison::hasFailed);
     }
 
@@ -22,7 +22,7 @@ class ReplicaComparisonTest {
     void shortLagFailsOnlyARemoteReplica() {
         recordRounds(5, 490, 490, 500);
         assertThat(PREFERRED_IDS).filteredOn(comparison::hasFailed).containsExactly(2);
-        recordRounds(15, 490, 490, 500);
+        recordRounds(10, 490, 490, 500);
         assertThat(comparison.findReplacement(PREFERRED_IDS)).hasValue(3);
     }
 
