@@ -47,4 +47,8 @@ The last two rows include rows of 12 bytes instead of 20, and the removal of mov
 
 The first run at the full load opened all 10,000 queries, and did not hold. Control sharded the zone for its memory, but the pairs of the queries that had left stayed allocated until each truck changed,
 and the state per truck counted as the queries'. So it doubled the shards twice more. Each shard had two evaluators, each copy repeats the work per truck, and each relocated query is an opening of about 10 ms.
-The pairs are now freed and compacted within a tick.
+The pairs are now freed and compacted within a tick, and control divides a zone only when its node cannot carry it. That run was not repeated.
+
+Plain `overlap` at the full load (5671ddd5, two evaluators per zone) did not hold either: 44,000 updates/s on 19.8 cores, with a p99 of 21 s and 6 verified answers, none wrong.
+Other work took the rest of the machine, so the run does not show what an idle one would do. Each of the port's two evaluators got 1.5 cores in the profile, where the engine benchmark needs 2.4 or more, and their ticks took up to 3 s.
+Control shed the second evaluators of 13 cheap zones and kept the port's, because a starved zone reports few cores.

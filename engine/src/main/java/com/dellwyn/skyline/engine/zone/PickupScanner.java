@@ -15,6 +15,7 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ final class PickupScanner {
     /** The parts with sufficient certificates, and the others. */
     private final IntArrayList slots = new IntArrayList();
 
+    private final LongArrayList words = new LongArrayList();
     private final IntArrayList storedParts = new IntArrayList();
     private final IntArrayList selectedOwners = new IntArrayList();
 
@@ -162,7 +164,7 @@ final class PickupScanner {
     private void selectStoredParts(Query query) {
         slots.clear();
         verdictMap.collectUndecidedAmong(
-                fleet.maskInsufficient(), query.parameters.pickup().toDirection(), slots);
+                fleet.maskInsufficient(), query.parameters.pickup().toDirection(), words, slots);
         separateStoredParts();
     }
 
@@ -274,7 +276,7 @@ final class PickupScanner {
         verdicts.clear();
         boolean isComplete = tryCollectWithinLimits(previous != null ? previous : parameters, parameters);
         if (!isComplete) {
-            verdictMap.collectUndecided(fromTile, from, toTile, to, slots);
+            verdictMap.collectUndecided(fromTile, from, toTile, to, words, slots);
         }
         separateStoredParts();
         verdicts.size(2 * slots.size());
@@ -298,7 +300,7 @@ final class PickupScanner {
         slots.size(keptCount);
         verdicts.size(2 * keptCount);
         if (!isComplete) {
-            verdictMap.collectCertain(fromTile, toTile, !isPlain, slots);
+            verdictMap.collectCertain(fromTile, toTile, !isPlain, words, slots);
         }
         for (int position = keptCount; position < slots.size(); position++) {
             verdicts.add(previous == null ? PRUNED : verdictMap.getVerdictOrdinal(slots.getInt(position), fromTile));

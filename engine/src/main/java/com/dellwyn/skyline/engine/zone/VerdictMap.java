@@ -137,24 +137,30 @@ final class VerdictMap {
         return tiles.findTile(FacePoint.project(pickup));
     }
 
-    /** Adds the trucks that are undecided in one of two tiles and reach one of two pickups. */
-    void collectUndecided(int firstTile, Direction first, int secondTile, Direction second, IntArrayList result) {
-        long[] selection = new long[slotSets[0].length];
-        for (int word = 0; word < selection.length; word++) {
+    /** Adds the trucks that are undecided in one of two tiles and reach one of two pickups. {@code words} is the caller's scratch space. */
+    void collectUndecided(
+            int firstTile,
+            Direction first,
+            int secondTile,
+            Direction second,
+            LongArrayList words,
+            IntArrayList result) {
+        long[] selection = resizeWords(words, slotSets[0].length);
+        for (int word = 0; word < words.size(); word++) {
             selection[word] = slotSets[firstTile][word] | slotSets[secondTile][word];
         }
-        addSlots(selection, result);
+        addSlots(words, result);
         reaches.retainReaching(result, first, second);
     }
 
     /** The same for one pickup, and only for the slots in {@code mask}, which is in the format of {@code BitSet.toLongArray}. */
-    void collectUndecidedAmong(long[] mask, Direction pickup, IntArrayList result) {
+    void collectUndecidedAmong(long[] mask, Direction pickup, LongArrayList words, IntArrayList result) {
         long[] undecided = slotSets[findTile(pickup)];
-        long[] selection = new long[Math.min(mask.length, undecided.length)];
-        for (int word = 0; word < selection.length; word++) {
+        long[] selection = resizeWords(words, Math.min(mask.length, undecided.length));
+        for (int word = 0; word < words.size(); word++) {
             selection[word] = undecided[word] & mask[word];
         }
-        addSlots(selection, result);
+        addSlots(words, result);
         reaches.retainReaching(result, pickup, pickup);
     }
 
@@ -162,15 +168,15 @@ final class VerdictMap {
      * Adds the trucks that are undecided in neither tile, and certain in exactly one or, with {@code includesBoth}, in
      * any.
      */
-    void collectCertain(int firstTile, int secondTile, boolean includesBoth, IntArrayList result) {
-        long[] selection = new long[slotSets[0].length];
-        for (int word = 0; word < selection.length; word++) {
+    void collectCertain(int firstTile, int secondTile, boolean includesBoth, LongArrayList words, IntArrayList result) {
+        long[] selection = resizeWords(words, slotSets[0].length);
+        for (int word = 0; word < words.size(); word++) {
             long first = slotSets[FixedTiles.COUNT + firstTile][word];
             long second = slotSets[FixedTiles.COUNT + secondTile][word];
             long undecided = slotSets[firstTile][word] | slotSets[secondTile][word];
             selection[word] = (includesBoth ? first | second : first ^ second) & ~undecided;
         }
-        addSlots(selection, result);
+        addSlots(words, result);
     }
 
     /** Returns the ordinal of the {@link Verdict} of a truck that is not undecided in {@code tile}. */
@@ -183,15 +189,21 @@ final class VerdictMap {
         return certificate.getReach() < 2 * tiles.getMinRadius();
     }
 
-    private static void addSlots(long[] selection, IntArrayList result) {
+    private static long[] resizeWords(LongArrayList words, int size) {
+        words.size(size);
+        return words.elements();
+    }
+
+    private static void addSlots(LongArrayList words, IntArrayList result) {
+        long[] selection = words.elements();
         int count = result.size();
         int newCount = count;
-        for (long word : selection) {
-            newCount += Long.bitCount(word);
+        for (int word = 0; word < words.size(); word++) {
+            newCount += Long.bitCount(selection[word]);
         }
         result.size(newCount + Long.SIZE);
         int[] slots = result.elements();
-        for (int word = 0; word < selection.length; word++) {
+        for (int word = 0; word < words.size(); word++) {
             count = Bits.appendIndices(selection[word], word * Long.SIZE, slots, count);
         }
         result.size(newCount);
