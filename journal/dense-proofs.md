@@ -51,4 +51,4 @@ The pairs are now freed and compacted within a tick, and control divides a zone 
 
 Plain `overlap` at the full load (5671ddd5, two evaluators per zone) did not hold either: 44,000 updates/s on 19.8 cores, with a p99 of 21 s and 6 verified answers, none wrong.
 Other work took the rest of the machine, so the run does not show what an idle one would do. Each of the port's two evaluators got 1.5 cores in the profile, where the engine benchmark needs 2.4 or more, and their ticks took up to 3 s.
-Control shed the second evaluators of 13 cheap zones and kept the port's, because a starved zone reports few cores.
+Control shed the second evaluators of 13 cheap zones and kept the port's. Why it did was not found.

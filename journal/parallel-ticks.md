@@ -76,3 +76,9 @@ A move on `anticorrelated` took 1.15 ms. It reads 15,500 rows of the reach table
 
 A window's move takes 1.5 ms, of which 0.9 ms is the same scan. A refill now doubles the window's slack, up to 8 times. A window of 3 with a slack of 1 that loses its first truck 100 times is
 refilled at most 20 times. The engine benchmark has no holds, so the gain on `dispatch` is not measured.
+
+## The cost table
+
+`bench/engine/run --mode table --intervals 8,8` at 99e6e346, without `port-pickups`, verified 8 answers in each of its 15 rows. It includes the changes of other entries, and other work filled the machine,
+so it shows no single gain. In µs per update: `independent` 50, `anticorrelated` 74, `resurface` 74, `hotspot` 91, `overlap` 483, `metro` 60, `depot` 53, `highway` 132, `world` 200, `realtime` 46, `surge` 149,
+`replay` 82, `carrier-repricing` 58, `dominant-pickups` 63 and `long-burst` 63.
