@@ -53,6 +53,7 @@ With redirects gone, the send tick between two proposals served nothing, so gate
 | the same with `long-burst`, at 103,000 updates/s, 35 s after the load began | 0.007% |
 
 The gain in the acknowledgement's latency was not measured by itself: every run that had the CPUs to itself also had other changes.
+A driver without queries failed to isolate the write path, because zones now load before their first query. It was removed again.
 
 ## The write path after that
 
