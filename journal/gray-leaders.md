@@ -36,6 +36,24 @@ The maximum end-to-end delay in ms, as the range over seeds. The first column is
 
 A pause got worse before the twins came, probably because the standby then waited for epochs too. That was not examined.
 
+## Real processes
+
+One run at 500eaebc, with three nodes and the driver on 4 vCPUs of a Xeon whose load average was over 100. **This is 0.5% of the load that the targets name.**
+
+    bench --workload anticorrelated --scale 0.005 --partitions 8 --duration 1 --seed 36721 --fault none,kill,pause,partition,link-loss,slow-node
+
+| fault | p99 / maximum delay, ms | queries reset, % | target |
+| --- | --- | --- | --- |
+| `none` | 154 / 257 | 0 | met |
+| `kill` | 259 / 391 | 0 | met |
+| `pause` | 762 / 1,059 | 0 | met |
+| `partition` | 1,485 / 1,699 | 5.3 | missed by the resets |
+| `link-loss` | 365 / 1,005 | 0.54 | missed by one reset |
+| `slow-node` | 621 / 1,532 | 0.54 | missed by one reset |
+
+0.6.0 took 20 to 23 s with a slow node, at twice this load. No answer was wrong, and no update lost. `listing` failed 1,986 times. The ten that the report names are from the warm-up,
+when another run had priority on all CPUs. The cause of the resets was not examined.
+
 ## Detectors that were not merged
 
 The plan was one class for all of them. Those that remain measure different things on different threads: pings on the network threads, which must answer however busy the roles are;
