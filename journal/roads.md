@@ -4,7 +4,7 @@
 
 `highway` cost 306 µs of evaluation per update in the [cost table](real-fleet-workloads.md), against 36 for `independent`, and `world` 277.
 The aims were a fifth for roads, half for the ordinary workloads, and no draw of the sweep over 4 times the median. **All three are missed.**
-Roads take about a third, and the ordinary workloads between the same and three quarters.
+Roads take 33 to 40% of their earlier time, and the ordinary workloads between three quarters and a little more than before.
 
 Times are CPU µs per update of `bench/engine/run --variant full-density --scale 0.05 --partitions 4 --zones 2 --intervals 12,10`, with ticks of 50 and 100 ms, in single
 runs on a virtual machine with 32 Xeon vCPUs. **It was shared**, at a load average that rose from 6 to 150, and equal runs differed by 10 to 20%. The counts
@@ -54,13 +54,41 @@ The first leaf boxes were tested one at a time, which took a quarter of the firs
 
 Two small changes followed. Filling the tile tree's lower blocks instead of its top gained 3 to 11% on `metro` and `realtime`, and nothing on `anticorrelated`. And the limit of 2 rivals per pickup
 made the stored values of `anticorrelated` six times as costly, since its pickups are mostly members, which need a search and a watch. A probable member now counts three times.
-That took 10 to 15% off the moves of four workloads in five of seven pairs of runs, and left the evaluation within the noise.
+In seven pairs of runs in which it counted five times, the moves changed by +8 to -17%, with a median of -11%, and the evaluation stayed within the noise.
+
+## Results
+
+`bench/engine/run --mode table`, before the weight of members, at a load average of about 130. It includes other changes of 0.7.0 to partitions and zones. Each row verified 17 answers.
+
+| row | evaluation before | after | moves before | after |
+| --- | --- | --- | --- | --- |
+| `highway` | 306 | 101 | 22 | 19 |
+| `world` | 277 | 162 | 62 | 51 |
+| `independent` | 36 | 33 | 4.8 | 5.5 |
+| `anticorrelated` | 47 | **54** | 13 | 15 |
+| `hotspot` | 49 | **58** | 14 | 16 |
+| `metro` | 62 | 49 | 6.0 | **9.5** |
+| `depot` | 62 | 35 | 6.5 | 7.4 |
+| `realtime` | 51 | 42 | 4.2 | 4.1 |
+| `surge` | 154 | 101 | 22 | 19 |
+| `overlap` | 447 | 428 | 135 | 147 |
+
+In three simultaneous runs of `anticorrelated`, the old version took 46.5, 44.9 and 55.3, and the one in this table 59.2, 48.3 and 49.3. So it has gained nothing, and may have lost a tenth.
+The cost of `highway` depends on the roads that its seed draws: with seed 7307 it fell from 635 to 251.
+
+One run of three nodes at scale 1.0, with one evaluator per zone and 16 partitions, **did not hold the load**: 52,400 updates/s on 16.7 cores, with an end-to-end p99 of 7.6 s. The load average
+was 115, and the driver itself was 2.5 s late at the median, so this does not show what an idle machine holds. Freshness had a p99 of 1.2 s, the queries opened in 23 s, and 13 verified answers were right.
+Zones took about half of the profile, and pickup moves about 30% of that. `world` was not run on a cluster for this entry.
+
+In a sweep of the new seeds 8001 to 8150, the median was 99 µs. Nine draws cost over 4 times that, the worst 22 times, and seed 8001 timed out. That is 7% of the draws, against 8% before.
+None of 1,490 verified answers was wrong. Seeds 7240, 7385 and 7489 still take 3,600 to 4,400 µs of evaluation. In short simultaneous runs, the old and the new version took 2,248 and 2,219 on seed 8114,
+and 653 and 812 on seed 8001, whose clouds have fixes on other continents.
 
 ## Tried without gain
 
 | idea | result |
 | --- | --- |
-| Capsules instead of balls for line clouds (counted, not built) | Of the pairs that a partial list does not prune, only 40% have a listed witness by their fixes. Another 47% fall below the threshold by one rival, and would remain. |
+| Capsules instead of balls for line clouds (counted, not built) | Of the pairs that a partial list does not prune, only 39% have a listed witness by their fixes. Another 46% fall below the threshold by one rival, and would remain. |
 | A descent that skips the tests of tiles wider than the truck's reach | 41.3 and 41.4 on `realtime`, 47.4 and 47.7 on `metro` |
 | Marking only the proofs that lower some lane of a block | The same 19 dirty pairs: members apply all of their rivals. |
 | Two or three times the slack for partial certificates (`roads/slack-and-fewer-witnesses.patch`) | 10 to 30% more events, because farther rivals win the sectors, and the same time |
@@ -69,7 +97,7 @@ That took 10 to 15% off the moves of four workloads in five of seven pairs of ru
 | Prefetching certificates and rivals for a pickup move | 15.2, 15.7 and 16.3 at scale 0.12 |
 | A product with the reciprocal instead of a division | Within the noise on seed 7085 |
 
-I expected a small move's own build to matter on `realtime`. It is 7% of the engine's time. Its six events take 45%, most of it in the tile tree and in exact products, and three quarters of them find no pickup
+I expected a small move's own build to matter on `realtime`. It is 7% of the engine's time. Its six events take 45%, most of it in the tile tree and in exact products, and an estimated three quarters of them find no pickup
 in the band. Padded curves could skip those, but would widen the bands of the others.
 
 ## Wide clouds
@@ -86,3 +114,8 @@ are proofs, and a block applies 62 of them, because overlapping rivals have no c
 | Delegation to the dense proofs from 24 pickups, not 192 | 2,932 | 1,564 | 1,357 |
 
 So no constant helps. These draws need state per pair, which replaces one factor instead of computing all again, or a bound per query from its nearest fixes.
+
+## A false alarm of the simulation
+
+`EvaluatorSimulation.runDenseSeeds(181, 182)`, outside the seeds of the tests, reports the removal of a truck that is no member, before these changes too. The truck has a probability of 9.995e-7 at a
+threshold of 1e-6. So it is tracked, and a zone sends its changes as removals by design. The simulated client should accept those.
