@@ -26,7 +26,7 @@ slower writers would shorten a tick. [At the target load](where-the-time-goes.md
 - **Samples without a reported backlog lowered the rate** until the limit expired, and its whole queue then started at once: 8 s of lag. Without a backlog the rate now only doubles, every 400 ms.
 - **Classing writers by their admitted rate** made a steady writer that caught up look like the cause. Classing them by the offered rate starved a new writer, hence the share of 1/16.
 
-A burst of five times the capacity is late once in the model, by 2.4 s. The old window avoided that by pacing every burst, also on an idle machine.
+A burst of five times the capacity is late once in the model, by 2.4 s. A sudden fall to 40% of the needed capacity takes 2.18 s in the model with ticks, and under 2 s in the older one. The old window avoided the first by pacing every burst, also on an idle machine.
 
 ## Runs
 
