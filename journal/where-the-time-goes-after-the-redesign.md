@@ -4,7 +4,7 @@
 Admission, failover, routing, the partitions' pruning and the zones' ticks have all been replaced since.
 
 **The main job is still not held.** 729,000 of 1,000,000 updates/s were acknowledged, and every query was late. 500,000/s had a typical p99 of 581 ms, where it was 6.2 s,
-but single answers were up to 17 s late. The write path and the partitions no longer limit anything. **The zones do:** they need more CPU time than before, now that each runs twice,
+but single answers were up to 17 s late. The write path and the partitions are not the limit. **The zones are:** they need more CPU time than before, now that each runs twice,
 and the slowest one holds back all writers while half of the coordinators' cores are idle.
 
 ## The question for several machines
@@ -101,7 +101,7 @@ So the work per zone and update has hardly fallen on this workload. In the profi
 | writers | **waiting for others** | The median evaluator's tick took 101 ms and the slowest one's 863 ms. Admission held every writer for a mean of 216 ms, with half of all cores idle. |
 | zones | **too large for their machines** | The map had 39 or 40 zones for 24 and for 35 coordinators. An evaluator has about 300,000 candidates and needs about 2.3 of a machine's 8 cores at the full rate, so a third one or some steal time overloads a machine. More machines did not raise the rate. |
 | zones, after the first lag | **control's own moves** | Control changed the map about once a second for the rest of both runs. It emptied some coordinators while others kept three or four evaluators, and every move loads a zone on a machine that is already busy. |
-| single answers | **a slower machine, and probably promotions** | At 500,000/s the slowest evaluator was on the machine with the most steal time. On one machine, two overloaded evaluators were seen to overtake each other, so that gateways switched back and forth. That was not checked here, nor was the cause of the maximum of 17 s. |
+| single answers | **a slower machine, and probably promotions** | At 500,000/s the slowest evaluator was on the machine that had the most steal time in the measured window. On one machine, two overloaded evaluators were seen to overtake each other, so that gateways switched back and forth. That was not checked here, nor was the cause of the maximum of 17 s. |
 
 ## What to change, in order
 
