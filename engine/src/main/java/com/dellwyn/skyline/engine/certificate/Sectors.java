@@ -42,9 +42,6 @@ final class Sectors {
         }
     }
 
-    /** Of the angle of two sectors. */
-    private static final float TANGENT = SINES[2] / COSINES[2];
-
     /** A chord beyond the whole sphere. */
     static final float UNBOUNDED = 4;
 
@@ -73,19 +70,6 @@ final class Sectors {
     static float convertToChord(float nearness) {
         // A chord is shorter than the tangent of its angle.
         return nearness > 1 / UNBOUNDED ? 1 / nearness + Ball.MARGIN : UNBOUNDED;
-    }
-
-    /** Returns half the sector of the direction {@code (x, y)}. It has no branch, since each outcome would be random. */
-    static int findSectorPair(float x, float y) {
-        float across = Math.abs(x);
-        float up = Math.abs(y);
-        int inQuadrant =
-                getSignBit(TANGENT * across - up) + getSignBit(across - up) + getSignBit(across - TANGENT * up);
-        return inQuadrant ^ (-getSignBit(x) & (COUNT / 4 - 1)) ^ (-getSignBit(y) & (COUNT / 2 - 1));
-    }
-
-    private static int getSignBit(float value) {
-        return Float.floatToRawIntBits(value) >>> 31;
     }
 
     /** Sets the <em>floor</em> of each sector: the lowest nearness of its bound, if that is positive. */
