@@ -159,3 +159,31 @@ Apart from these rows, no limit, timing, workload or seed of a fault test was fo
 **Not read:** the server's code, apart from a few lines of `import` and the migration; the sources of the JavaScript and Python clients; `ClusterNode`, `SimulatedFleet`, `FakeFleet`, `ModelTruck`, `HttpApiTest`, `NodeConfigTest`, and most files that lost under 5 lines.
 Only the test names or the removed lines were read of `BackupOrderTest`, `RestoredCopyTest`, `ExportRestoreTest`, `SoleMemberFenceTest`, `RestoredFounderTest`, `RestorerTest`, `InitTest`, `RecoverCommandTest`, `SingleNodeUpgradeTest`, `ClusterLabelsTest`, `BackupIT`, `CommandsIT`,
 `FormatMigrationTest`, `WorkloadTest`, the access tests and the console's tests. Whether `RecoverCommandTest` covers the four deleted cases of `RejoinGateTest` was not checked.
+
+## The redesign of 0.7.0
+
+The reviewer is a model that wrote none of these changes. It compared f4cf2960 with 1a5933cc by reading, and ran no test class.
+
+| change | as strict? |
+| --- | --- |
+| `AdmissionFreshnessTest`: a burst of five times the capacity | **No.** It passed, and is now an expected failure, with a lag of 2.4 s by its author's measurement. Three times the capacity passes. The README has the limit. |
+| `AdmissionFreshnessTest`: an overloaded zone limits no other partition | **No.** The limits are the same, but the other partition's updates now have requests of their own. A request for both waits as a whole. The two tests of partly refused requests went with that feature. |
+| `smallLossOfCapacityInOneZoneStaysFresh`, `GrpcApiTest.lagLimitsAHeavyWriterOnly`, `WriterThrottleTest`, `BurstWindowTest`, `CapacityShareTest` | `WriteAdmissionTest` replaces them for busy nodes. **Not** for a zone that lags beside free CPU time: a test now asserts that no writer waits then, and that the lag exceeds 2 s. The README has listed that since this review. |
+| `SlowZoneTest`: a zone while a partition has no majority | **No.** It used to move without a reset. Now it stays, and the cut that its queries must reach is one lower. |
+| `ZoneScenario` without its check for resets | Not for failures of an only evaluator, as the manual says. For planned changes, `StrictScenarioTest.plannedChangesOfOnlyEvaluatorsResetNoQuery` was added after this review. |
+| `clientsThatLeaveAnIsolatedGatewayResume`, `isolationResetsNoQuery` | Yes. They were expected failures over 120 and 100 seeds, and passed on 8 and 6. After this review both have 24, and their author reports that 100 pass. |
+| Five faults in `FailoverTargetTest`, and `killAfterAZoneChangeResetsNoQuery` | They were expected failures over 100 seeds, and now pass on 2 and 6. That is stricter than before, but **too few seeds to show that the bugs are gone.** Nobody ran 100. |
+| `RecoveryFreshnessTest` | Yes. A limit had grown by 500 ms, and all cases had got 8 cores instead of 2. After this review the limit is the old one, and only the cases with a kill have 8 cores, because their artificial delay blocks a thread. |
+| `DoubleFailureTest` | Yes. No update that is sent in the outage may be acknowledged, now also in its first second. |
+| `RestoreTest`, the delay of the racing writer | Yes. The range of the delay changed twice, so that both outcomes still occur. |
+| `SourceMemoryTest` | Yes. Its share doubled, but of a smaller base: the limit fell from 110 to 92 bytes per truck. |
+| `RowGrowthTest`, `SlowNodeFreshnessTest`, and the other cases of `IsolatedGatewayResumeTest` and `SlowZoneTest` | Stricter: expected failures now pass. |
+| `FeedRetentionTest`, `ClusterTimeTest` | Yes. One blocks another link, and the other moves a truck, so that each still reaches its situation. |
+| `PlantedFaultTest`, `PruningInvariantTest`, `ShadowPromotionTest` | Yes. The planted faults follow the code, and there are more. |
+| The tests of planning | They follow the new policy. Leaders take 45 s instead of 20 s to even out, the pool of coordinators may be twice as large, and hot zones are divided on 12 nodes instead of 3. Most cases of zones now have one evaluator. `idleNodeKeepsTheZoneOfALostOneCoreCoordinator` has no replacement. |
+| The tests of the zone log, standbys, takeovers, the heap reserve and the compiler throttle | Deleted with their code. `RecoveryFreshnessTest`, `ShadowPromotionTest` and `WatchResumeTest` check what users got from them. |
+| `PublicPortGuardTest` | It has not changed since f4cf2960. Its last change only replaced a fake of the tokens. The one before lowered the pipelining depth to the library's new limit, and made the check of open requests exact. |
+
+The checkers and the oracle changed only to accept cuts of different lengths, and to check carriers, tags and filters. The first review wrongly called `AdmissionFreshnessTest` deleted.
+
+**Not read:** the bodies of the deleted classes and of most new ones, the simulation's models of gateways and zones, and the tests of the JavaScript and Python clients.
