@@ -37,6 +37,17 @@ final class ZoneProgress {
     /** How long an evaluator must keep up before queries return to it from one that does too. */
     private static final long PROBATION_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** An evaluator is overloaded once it has fallen behind this often, each time within {@link #OVERLOAD_RETENTION_NS} of the last. */
+    private static final int OVERLOAD_LAG_COUNT = 3;
+
+    private static final long OVERLOAD_RETENTION_NS = TimeUnit.SECONDS.toNanos(30);
+
+    /**
+     * How long an evaluator must stay behind an overloaded one before it counts as lagging. Two overloaded evaluators overtake each
+     * other all the time, and promotions between them add to the load.
+     */
+    private static final long OVERLOAD_LAG_NS = TimeUnit.SECONDS.toNanos(5);
+
     /** A cut, and while it is recent the frame that has led to it. */
     static final class ReceivedCut {
         final long number;
@@ -85,6 +96,10 @@ final class ZoneProgress {
     /** Oldest first. */
     private final List<ReceivedCut> cuts = new ArrayList<>();
 
+    private boolean isBehind;
+    private long firstBehindNs;
+    private long lastBehindNs;
+    private int lagCount;
     private boolean isLagging;
     private long probationEndNs;
 
@@ -156,21 +171,37 @@ final class ZoneProgress {
     /** Compares this evaluator with all {@code evaluators} of its zone, and returns whether {@link #isLagging} has changed. */
     boolean updateLag(Collection<ZoneProgress> evaluators, long nowNs) {
         boolean wasLagging = isLagging;
-        // Each of two evaluators can lack a partition. Neither is then better.
-        isLagging = evaluators.stream()
-                .anyMatch(other -> measureLagNs(other, nowNs) > 0 && other.measureLagNs(this, nowNs) == 0);
-        if (isLagging) {
+        boolean wasBehind = isBehind;
+        isBehind = evaluators.stream().anyMatch(other -> isBehind(other, nowNs));
+        if (isBehind) {
+            if (!wasBehind) {
+                lagCount = nowNs - lastBehindNs < OVERLOAD_RETENTION_NS ? lagCount + 1 : 1;
+                firstBehindNs = nowNs;
+            }
+            lastBehindNs = nowNs;
             probationEndNs = nowNs + PROBATION_NS;
         }
+        isLagging = isBehind
+                && (nowNs - firstBehindNs >= OVERLOAD_LAG_NS
+                        || evaluators.stream().anyMatch(other -> !other.isOverloaded(nowNs) && isBehind(other, nowNs)));
         return isLagging != wasLagging;
     }
 
-    /** Returns whether another evaluator of the zone is ahead. */
+    /** Returns whether the queries should leave for another evaluator of the zone, which is ahead. */
     boolean isLagging() {
         return isLagging;
     }
 
     boolean isOnProbation(long nowNs) {
         return nowNs - probationEndNs < 0;
+    }
+
+    /** Each of two evaluators can lack a partition. Neither is then behind. */
+    private boolean isBehind(ZoneProgress other, long nowNs) {
+        return measureLagNs(other, nowNs) > 0 && other.measureLagNs(this, nowNs) == 0;
+    }
+
+    private boolean isOverloaded(long nowNs) {
+        return lagCount >= OVERLOAD_LAG_COUNT && nowNs - lastBehindNs < OVERLOAD_RETENTION_NS;
     }
 }

@@ -1,0 +1,75 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.server.proto.ZoneFrame;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class ZoneProgressTest {
+    private static final long TICK_MS = 100;
+
+    private final ZoneProgress first = new ZoneProgress(1, 0);
+    private final ZoneProgress second = new ZoneProgress(2, 0);
+    private final List<ZoneProgress> evaluators = List.of(first, second);
+    private long tickCount;
+
+    @Test
+    void reportsAnEvaluatorThatRepeatedlyFallsBehindAHealthyOne() {
+        for (int round = 0; round < 10; round++) {
+            runTicks(1_000, evaluators);
+            assertThat(first.isLagging()).isFalse();
+
+            runTicks(400, List.of(second));
+            assertThat(first.isLagging()).isTrue();
+            assertThat(second.isLagging()).isFalse();
+        }
+    }
+
+    @Test
+    void reportsNeitherOfTwoEvaluatorsThatKeepOvertakingEachOther() {
+        alternateEvaluators();
+
+        for (ZoneProgress leader : evaluators) {
+            runTicks(2_000, List.of(leader));
+            assertThat(evaluators).noneMatch(ZoneProgress::isLagging);
+        }
+    }
+
+    @Test
+    void reportsAnEvaluatorThatStaysBehindAnOverloadedOne() {
+        alternateEvaluators();
+
+        runTicks(5_500, List.of(first));
+
+        assertThat(second.isLagging()).isTrue();
+    }
+
+    @Test
+    void reportsAShortLagAgainAfterTheOverload() {
+        alternateEvaluators();
+        runTicks(31_000, evaluators);
+
+        runTicks(400, List.of(first));
+
+        assertThat(second.isLagging()).isTrue();
+    }
+
+    private void alternateEvaluators() {
+        runTicks(TICK_MS, evaluators);
+        for (int round = 0; round < 3; round++) {
+            evaluators.forEach(leader -> runTicks(1_000, List.of(leader)));
+        }
+    }
+
+    /** Only {@code publishers} publish the cuts of these ticks. */
+    private void runTicks(long durationMs, List<ZoneProgress> publishers) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += TICK_MS) {
+            long nowNs = TimeUnit.MILLISECONDS.toNanos(++tickCount * TICK_MS);
+            Cut cut = new Cut(new long[] {tickCount});
+            publishers.forEach(publisher -> publisher.addFrame(ZoneFrame.getDefaultInstance(), cut, nowNs));
+            evaluators.forEach(evaluator -> evaluator.updateLag(evaluators, nowNs));
+        }
+    }
+}
