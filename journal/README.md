@@ -41,6 +41,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [A zone that needs more than one core](hot-zones.md)
 - [Ticks on all free cores](parallel-ticks.md)
 - [Tick lengths, and other costs of the steady load](tick-lengths.md)
+- [Flushing at epochs](flush-at-epochs.md)
 - [Ticks and placement on one-core machines](tick-schedule.md)
 - [Windows at the zone](windows.md)
 - [Filters by tags and carriers](query-filters.md)
@@ -81,6 +82,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 
 ## Failover
 
+- [Twins and shadows](twins-and-shadows.md)
 - [Epochs, and streams from every replica](epochs.md)
 - [Gray leaders](gray-leaders.md)
 - [Rolling upgrades](rolling-upgrades.md)
