@@ -19,6 +19,7 @@ If only one follower reports it, the other offers to lead, and the leader transf
 
 Leaders were only half of the delay. The clients of an isolated gateway stayed until its last confirmation expired, after 1.85 s. A gateway now drops its confirmations once no replica claims a partition
 and most of them answer no ping. Any message used to count as an answer, which hid a loss of outgoing traffic, so for this check only the ping's echo counts.
+Updates fail early too, so that writers leave. At first even a new one did, also at the moment when two paused nodes resumed. It must now have waited 0.8 s itself.
 
 ## The simulation
 

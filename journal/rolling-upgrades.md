@@ -17,6 +17,14 @@ They were made by reasoning. 0.7.0 supports one version, so the test has a next 
 | A member that is down | Blocks the finalizing | Its last reported release, since it may return with another. |
 | The next version in tests | The simulation injects a range per process, and `bench/upgrade/run` builds a patched copy. | A switch in the product, which would let a user finalize a version that no release reads. |
 
+## On real processes
+
+    bench/upgrade/run 11300 --workload anticorrelated --scale 0.005 --seed 36712 --warmup 5 --duration 200
+
+Three nodes and the driver shared 4 vCPUs of a busy Xeon, at 2a9ebdb0. The run had nine restarts: up, back, and up again. It was finalized in its last seconds, and the old build was then refused.
+The end-to-end p99 was 332 ms, no update failed, no query was reset, and 1,744 answers were right. The maximum was 1,375 ms, in the first 5 s, and 543 ms afterwards. This is 0.5% of the full load.
+An earlier run, during which another one had priority on all CPUs, was up to 18 s late and reset queries, and its load ended before the finalizing.
+
 ## What the tests do not show
 
 No message or row differs between 7 and the test's 8. They show that the new build writes only 7 until it is finalized, because the old build stops at an 8, and that the old one is refused afterwards.

@@ -89,9 +89,9 @@ public final class Leaders {
         return peers.getRoundTrips().scaleTimeout(baseTimeout, views.get().getReplicaNodeIds(partition));
     }
 
-    /** Returns whether no replica has claimed to lead {@code partition} for much longer than an election takes, or it is cut off. */
+    /** Returns whether no replica has claimed to lead {@code partition} for much longer than an election takes. */
     synchronized boolean isUnreachable(int partition) {
-        return isCutOff(partition) || getUnclaimedNanos(partition) > UNREACHABLE_NANOS;
+        return getUnclaimedNanos(partition) > UNREACHABLE_NANOS;
     }
 
     /** Returns whether no replica claims to lead {@code partition}, and most of them answer no ping, so that none can. */

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -27,6 +28,8 @@ final class Outbox {
      */
     private static final int WAIT_DIVISOR = 3;
 
+    private static final long OVERDUE_NANOS = Duration.ofMillis(800).toNanos();
+
     private final int partition;
     private final long sessionId;
     private final Deque<PendingTruck> queue = new ArrayDeque<>();
@@ -42,6 +45,11 @@ final class Outbox {
 
     boolean isEmpty() {
         return queue.isEmpty() && batches.isEmpty();
+    }
+
+    /** Returns whether a batch has waited long enough to fail if this gateway is cut off. A newer one may outlast the outage. */
+    boolean isOverdue(long nowNanos) {
+        return !batches.isEmpty() && nowNanos - batches.firstEntry().getValue().creationNanos > OVERDUE_NANOS;
     }
 
     boolean hasQueuedTrucks() {

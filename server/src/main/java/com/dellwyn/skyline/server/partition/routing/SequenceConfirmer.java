@@ -117,7 +117,8 @@ public final class SequenceConfirmer {
             if (runtime.getMonotonicNs() - startNanos > leaders.getSlowBatchNanos()) {
                 partitions.forEach(leaders::reportDelay);
             }
-            if (partitions.stream().allMatch(leaders::isUnreachable)) {
+            if (partitions.stream()
+                    .allMatch(partition -> leaders.isCutOff(partition) || leaders.isUnreachable(partition))) {
                 partitions.forEach(leaders::reportDelay);
                 break;
             }

@@ -241,7 +241,7 @@ public final class UpdateRouter implements AutoCloseable {
             if (outbox.isEmpty()) {
                 continue;
             }
-            if (leaders.isUnreachable(partition)) {
+            if (leaders.isUnreachable(partition) || (outbox.isOverdue(nowNanos) && leaders.isCutOff(partition))) {
                 leaders.reportDelay(partition);
                 fallback.addTrucks(outbox.abandonAll(), partition);
                 continue;
