@@ -55,7 +55,7 @@ The likely cause is that vector code is fast only after the optimizing compiler.
 
 ## Not tested
 
-- The connectors with a broker, and rolling upgrades on real processes, for which no second cluster version exists. Both were only read in part.
+- The connectors with a broker, and rolling upgrades. Both were only read in part, so only their authors have run them.
 - The comparison of gateways in the client libraries, and the admission window under overload. The scenarios used plain HTTP and WebSocket clients, apart from the two fault runs.
 - The combined scenario on the date line, with regions drawn from over 10,000 trucks, or with a clock step. That run failed in its setup, probably because the scenario sent the position (0, 0).
 - Promotions among dense trucks, shards, sites, more than four nodes, and `policy.zone_replicas` 1 on three nodes.

@@ -162,7 +162,7 @@ Only the test names or the removed lines were read of `BackupOrderTest`, `Restor
 
 ## The redesign of 0.7.0
 
-The reviewer is a model that wrote none of these changes. It compared f4cf2960 with 1a5933cc by reading, and ran no test class.
+The reviewer is a model that wrote none of these changes. It compared f4cf2960 with 361d01ed by reading, and ran no test class.
 
 | change | as strict? |
 | --- | --- |
@@ -172,7 +172,7 @@ The reviewer is a model that wrote none of these changes. It compared f4cf2960 w
 | `SlowZoneTest`: a zone while a partition has no majority | **No.** It used to move without a reset. Now it stays, and the cut that its queries must reach is one lower. |
 | `ZoneScenario` without its check for resets | Not for failures of an only evaluator, as the manual says. For planned changes, `StrictScenarioTest.plannedChangesOfOnlyEvaluatorsResetNoQuery` was added after this review. |
 | `clientsThatLeaveAnIsolatedGatewayResume`, `isolationResetsNoQuery` | Yes. They were expected failures over 120 and 100 seeds, and passed on 8 and 6. After this review both have 24, and their author reports that 100 pass. |
-| Five faults in `FailoverTargetTest`, and `killAfterAZoneChangeResetsNoQuery` | They were expected failures over 100 seeds, and now pass on 2 and 6. That is stricter than before, but **too few seeds to show that the bugs are gone.** Nobody ran 100. |
+| Five faults in `FailoverTargetTest`, and `killAfterAZoneChangeResetsNoQuery` | They were expected failures over 100 seeds, and now pass on 2 and 6. That is stricter than before, but **too few seeds to show that the bugs are gone.** Their author ran 12 seeds of each fault without a miss, but a link loss came within 26 ms of its target. Nobody ran 100. |
 | `RecoveryFreshnessTest` | Yes. A limit had grown by 500 ms, and all cases had got 8 cores instead of 2. After this review the limit is the old one, and only the cases with a kill have 8 cores, because their artificial delay blocks a thread. |
 | `DoubleFailureTest` | Yes. No update that is sent in the outage may be acknowledged, now also in its first second. |
 | `RestoreTest`, the delay of the racing writer | Yes. The range of the delay changed twice, so that both outcomes still occur. |
