@@ -73,6 +73,7 @@ final class ClusterMonitor implements AutoCloseable {
             Thread.sleep(POLL_INTERVAL);
             refreshStatus();
             if (!listZones(status).equals(listZones(reference))
+                    || status.getPartitionsCount() != reference.getPartitionsCount()
                     || countMovedTrucks(reference, status) > countTrucks(status) / 200) {
                 reference = status;
                 stableSinceNanos = System.nanoTime();
