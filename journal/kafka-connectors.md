@@ -13,8 +13,9 @@ The cluster gives such an update the current time, so a second delivery undoes l
 | The offset as `update_number`, and the topic partition as `writer_id` | Not built. Partitions forget a writer after an hour, and then refuse its old send times, so a sink that was down cannot tell a repeat from a new record. An old backlog would also count as current positions. |
 | The record's timestamp | `ConnectorsTest` fails: a tie keeps the stored value, so the second record of a truck within a millisecond is lost. |
 | That, plus 1 ms for each collision | 5 of the 11 cases of `PartitionProgressTest` fail: a commit between two colliding records makes the next task give the second the first one's time. |
-| **That, and no commit within such a run** | Passes. Offsets of records without a time are committed 2 s later. |
-| That, and no commit at all until a later timestamp arrives | Not built. It closes the last gap, a tie across 10 s of silence and a restart, but an idle topic would show a consumer lag for good. |
+| That, and no commit within such a run, unless it has been idle for 10 s | Chosen first, so that an idle topic shows no lag. It loses a record whose timestamp ties across 10 s of silence and a restart, as `restartAfterAnIdleTimeLosesNoRecordWithAnEqualTimestamp` showed. Documenting that was no fix. |
+| **That, and no commit at all until a later timestamp arrives** | Passes. An idle topic shows its last 2 s of records without a time as consumer lag. |
+| Commit when idle, and read the last records again at a start | Not built. A task can neither seek by time nor read a commit's metadata, so it cannot know how far to go back. |
 
 The first version kept one run per truck, and let a record with a lower timestamp bypass it. The independent check found that two producers then lose a record:
 1005, 1000, 1000 kept the first value at 1000. The model test had only rising timestamps. A record now joins the latest run within 2 s above it.

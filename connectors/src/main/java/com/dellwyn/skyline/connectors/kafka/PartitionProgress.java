@@ -19,20 +19,16 @@ import org.jspecify.annotations.Nullable;
  * instead, in which each record gets 1 ms more than the last.
  *
  * <p>Invariant: no commit separates an unacknowledged record from the start of its run, so that a new task assigns it the same time.
- * Later records can still join a run, so its offsets are also withheld until it is settled.
+ * Later records can still join a run, so its offsets are also withheld until another timestamp closes it. No idle time does.
  */
 final class PartitionProgress {
     /** For how long a run stays open, both since the arrival of its last record and by the timestamps of later ones. */
     private static final long OPEN_RUN_MS = 2_000;
 
-    /** After this time without a record, a run is settled although no later timestamp has closed it. */
-    private static final long IDLE_RUN_MS = 10_000;
-
     private static final class Run {
         final String truckId;
         final long firstTimeMs;
         long lastTimeMs;
-        long newestTimestampMs;
         long arrivalMs;
         int pendingCount;
         boolean closed;
@@ -43,8 +39,8 @@ final class PartitionProgress {
             lastTimeMs = timestampMs - 1;
         }
 
-        boolean isSettled(long nowMs) {
-            return pendingCount == 0 && (closed || nowMs - arrivalMs > IDLE_RUN_MS + lastTimeMs - newestTimestampMs);
+        boolean isSettled() {
+            return pendingCount == 0 && closed;
         }
     }
 
@@ -100,7 +96,6 @@ final class PartitionProgress {
         runs.put(run.firstTimeMs, run);
         openRuns.remove(run);
         openRuns.add(run);
-        run.newestTimestampMs = Math.max(run.newestTimestampMs, timestampMs);
         run.arrivalMs = nowMs;
         run.pendingCount++;
         entries.getLast().run = run;
@@ -111,7 +106,7 @@ final class PartitionProgress {
     OptionalLong findFirstUnsettledOffset(long nowMs) {
         closeRuns(nowMs);
         for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
-            if (!entry.finished || (entry.run != null && !entry.run.isSettled(nowMs))) {
+            if (!entry.finished || (entry.run != null && !entry.run.isSettled())) {
                 return OptionalLong.of(entry.offset);
             }
             entries.remove();

@@ -28,11 +28,17 @@ final class PartitionProgressTest {
     }
 
     @Test
-    void lastRecordWithoutATimeIsCommittedOnceThePartitionIsIdle() {
-        finishRecord(0, "T1", 1_000_000, 0);
-        assertThat(progress.findFirstUnsettledOffset(9_000)).hasValue(0);
-        assertThat(progress.findFirstUnsettledOffset(11_000)).isEmpty();
-        assertThat(finishRecord(1, "T1", 1_000_000, 60_000)).isEqualTo(1_000_001);
+    void restartAfterAnIdleTimeLosesNoRecordWithAnEqualTimestamp() {
+        long firstTimeMs = finishRecord(0, "T1", 1_000_000, 0);
+        long committedOffset = progress.findFirstUnsettledOffset(86_400_000).orElse(1);
+
+        var newTask = new PartitionProgress();
+        long secondTimeMs = 0;
+        for (long offset = committedOffset; offset <= 1; offset++) {
+            newTask.addRecord(offset);
+            secondTimeMs = newTask.assignTimeMs("T1", 1_000_000, 0);
+        }
+        assertThat(secondTimeMs).isGreaterThan(firstTimeMs);
     }
 
     @Test
@@ -62,13 +68,14 @@ final class PartitionProgressTest {
             long producerLagMs = seed % 2 == 0 && random.nextBoolean() ? 50 : 0;
             records.add(new TopicRecord("T" + (records.size() / 10 + random.nextInt(4)), timestampMs - producerLagMs));
         }
+        records.add(new TopicRecord("last", records.get(records.size() - 1).timestampMs + 10_000));
         Map<String, Write> stored = new HashMap<>();
         List<Write> inFlight = new ArrayList<>();
         var task = new PartitionProgress();
         int committedOffset = 0;
         int nextOffset = 0;
         int restartCount = 0;
-        for (long nowMs = 0; committedOffset < records.size(); nowMs += 3) {
+        for (long nowMs = 0; committedOffset < records.size() - 1; nowMs += random.nextInt(2_000) == 0 ? 60_000 : 3) {
             if (nextOffset < records.size() && random.nextBoolean()) {
                 TopicRecord record = records.get(nextOffset);
                 PartitionProgress.Entry entry = task.addRecord(nextOffset);
@@ -93,7 +100,7 @@ final class PartitionProgressTest {
             }
         }
         assertThat(restartCount).isGreaterThan(5);
-        for (int offset = 0; offset < records.size(); offset++) {
+        for (int offset = 0; offset < records.size() - 1; offset++) {
             assertThat(stored.get(records.get(offset).truckId).offset).isGreaterThanOrEqualTo(offset);
         }
     }
