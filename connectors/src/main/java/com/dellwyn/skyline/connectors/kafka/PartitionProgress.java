@@ -78,16 +78,19 @@ final class PartitionProgress {
         return offset <= lastOffset;
     }
 
-    Entry addRecord(long offset) {
+    /** The timestamp of every record can close runs, also if the record has its own time or is invalid. */
+    Entry addRecord(long offset, @Nullable Long timestampMs) {
         var entry = new Entry(offset);
         entries.add(entry);
         lastOffset = offset;
+        if (timestampMs != null) {
+            lastTimestampMs = timestampMs;
+        }
         return entry;
     }
 
     /** Returns the {@code observed_at_ms} of the last added record. {@code nowMs} is a monotonic time. */
     long assignTimeMs(String truckId, long timestampMs, long nowMs) {
-        lastTimestampMs = timestampMs;
         NavigableMap<Long, Run> runs = runsByTruckId.computeIfAbsent(truckId, unused -> new TreeMap<>());
         Map.Entry<Long, Run> latest = runs.floorEntry(timestampMs + OPEN_RUN_MS);
         Run run = latest == null || timestampMs > latest.getValue().lastTimeMs

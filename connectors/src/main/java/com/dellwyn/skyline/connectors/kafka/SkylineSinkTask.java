@@ -104,7 +104,7 @@ public final class SkylineSinkTask extends SinkTask {
         PartitionProgress progress = progressByPartition.compute(
                 new TopicPartition(record.originalTopic(), record.originalKafkaPartition()),
                 (partition, known) -> known == null || known.hasReceived(offset) ? new PartitionProgress() : known);
-        PartitionProgress.Entry entry = progress.addRecord(offset);
+        PartitionProgress.Entry entry = progress.addRecord(offset, record.timestamp());
         Update update;
         try {
             update = UpdateDecoder.decodeUpdate(record.key(), record.value());

@@ -20,8 +20,8 @@ final class PartitionProgressTest {
 
     @Test
     void offsetWaitsForTheEarliestUnfinishedRecord() {
-        PartitionProgress.Entry first = progress.addRecord(5);
-        progress.addRecord(7).markFinished();
+        PartitionProgress.Entry first = progress.addRecord(5, null);
+        progress.addRecord(7, null).markFinished();
         assertThat(progress.findFirstUnsettledOffset(60_000)).hasValue(5);
         first.markFinished();
         assertThat(progress.findFirstUnsettledOffset(60_000)).isEmpty();
@@ -35,10 +35,19 @@ final class PartitionProgressTest {
         var newTask = new PartitionProgress();
         long secondTimeMs = 0;
         for (long offset = committedOffset; offset <= 1; offset++) {
-            newTask.addRecord(offset);
+            newTask.addRecord(offset, 1_000_000L);
             secondTimeMs = newTask.assignTimeMs("T1", 1_000_000, 0);
         }
         assertThat(secondTimeMs).isGreaterThan(firstTimeMs);
+    }
+
+    @Test
+    void recordWithItsOwnTimeReleasesTheOffsetOfAnEarlierRemoval() {
+        finishRecord(0, "T1", 1_000_000, 0);
+        progress.addRecord(1, 1_002_000L).markFinished();
+        assertThat(progress.findFirstUnsettledOffset(60_000)).hasValue(0);
+        progress.addRecord(2, 1_002_001L).markFinished();
+        assertThat(progress.findFirstUnsettledOffset(60_000)).isEmpty();
     }
 
     @Test
@@ -78,7 +87,7 @@ final class PartitionProgressTest {
         for (long nowMs = 0; committedOffset < records.size() - 1; nowMs += random.nextInt(2_000) == 0 ? 60_000 : 3) {
             if (nextOffset < records.size() && random.nextBoolean()) {
                 TopicRecord record = records.get(nextOffset);
-                PartitionProgress.Entry entry = task.addRecord(nextOffset);
+                PartitionProgress.Entry entry = task.addRecord(nextOffset, record.timestampMs);
                 inFlight.add(
                         new Write(entry, nextOffset++, task.assignTimeMs(record.truckId, record.timestampMs, nowMs)));
             } else if (!inFlight.isEmpty()) {
@@ -106,7 +115,7 @@ final class PartitionProgressTest {
     }
 
     private long finishRecord(long offset, String truckId, long timestampMs, long nowMs) {
-        PartitionProgress.Entry entry = progress.addRecord(offset);
+        PartitionProgress.Entry entry = progress.addRecord(offset, timestampMs);
         long timeMs = progress.assignTimeMs(truckId, timestampMs, nowMs);
         entry.markFinished();
         return timeMs;
