@@ -276,7 +276,9 @@ public final class UpdateWriter implements AutoCloseable {
                 batch.stream().mapToInt(entry -> entry.queue.timeoutCount).max().orElse(0);
         long sentNanos = System.nanoTime();
         List<UpdateResult> results = sendUpdates(updates, timeoutCount);
-        boolean refused = results.get(0).getError().getCode().equals(Status.Code.RESOURCE_EXHAUSTED.name());
+        // A refusal of the updates for one overloaded partition must not slow the others.
+        boolean refused = results.stream()
+                .allMatch(result -> result.getError().getCode().equals(Status.Code.RESOURCE_EXHAUSTED.name()));
         boolean timedOut = results.get(0).getError().getCode().equals(Status.Code.DEADLINE_EXCEEDED.name());
         long nowNanos = System.nanoTime();
         int offset = 0;

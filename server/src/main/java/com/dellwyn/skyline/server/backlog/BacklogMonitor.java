@@ -31,6 +31,7 @@ public final class BacklogMonitor implements AutoCloseable {
     private final PeerChannels channels;
     private final Supplier<ClusterView> views;
     private final Map<Integer, ReportStream> streams = new TreeMap<>();
+    private final OverloadDetector detector = new OverloadDetector();
     private long nextReconnectNs;
     private boolean isClosed;
 
@@ -41,15 +42,15 @@ public final class BacklogMonitor implements AutoCloseable {
         nextReconnectNs = runtime.getMonotonicNs();
     }
 
-    /** See {@link ClusterBacklog#mergeReports}. It also opens the missing streams, so it must be called periodically. */
+    /** See {@link OverloadDetector#mergeReports}. It also opens the missing streams, so it must be called periodically. */
     public synchronized ClusterBacklog getBacklog() {
         long nowNs = runtime.getMonotonicNs();
         if (!isClosed && nowNs - nextReconnectNs >= 0) {
             nextReconnectNs = nowNs + RECONNECT_INTERVAL_NS;
             updateStreams(views.get().listEngineNodeIds());
         }
-        return ClusterBacklog.mergeReports(
-                streams.values().stream().map(stream -> stream.getReport(nowNs)).toList());
+        return detector.mergeReports(
+                streams.values().stream().map(stream -> stream.getReport(nowNs)).toList(), nowNs);
     }
 
     @Override
@@ -94,7 +95,7 @@ public final class BacklogMonitor implements AutoCloseable {
             if (received == null || hasEnded) {
                 return BacklogReport.getDefaultInstance();
             }
-            return nowNs - received.timeNs() < REPORT_VALIDITY_NS || !ClusterBacklog.hasBacklog(received.report())
+            return nowNs - received.timeNs() < REPORT_VALIDITY_NS || !BacklogReporter.hasBacklog(received.report())
                     ? received.report()
                     : BacklogReporter.clearBacklogs(received.report());
         }

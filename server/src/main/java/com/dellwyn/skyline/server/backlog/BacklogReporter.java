@@ -32,9 +32,6 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     /** A shorter backlog delays no writer, and is no reason to give up redundancy. */
     private static final int MIN_OVERLOAD_AGE_MS = 600;
 
-    /** Control removes the redundant evaluators of an overloaded node within this time. */
-    private static final long SHEDDING_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
-
     /** The backlogs of a failover must not limit updates. */
     private static final long FAILOVER_DURATION_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -51,7 +48,6 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     private BacklogReport lastReport = BacklogReport.getDefaultInstance();
     private final CpuMonitor cpu;
     private long lastReportNs;
-    private long overloadStartNs;
     private long failoverEndNs;
 
     private volatile long overloadEndNs;
@@ -78,6 +74,11 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     /** Returns whether an engine had a long backlog in the last second while the node had no free CPU time. */
     public boolean isOverloaded() {
         return runtime.getMonotonicNs() - overloadEndNs < 0;
+    }
+
+    static boolean hasBacklog(BacklogReport report) {
+        return Stream.concat(report.getZoneBacklogsList().stream(), report.getPartitionBacklogsList().stream())
+                .anyMatch(backlog -> backlog.getAgeMs() > 0);
     }
 
     /** Returns {@code report} with an age of 0 for each engine. */
@@ -108,7 +109,7 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     }
 
     private void scheduleReport() {
-        long delayNs = INTERVAL.toNanos() / (ClusterBacklog.hasBacklog(lastReport) ? STALL_PROBE_COUNT : 1);
+        long delayNs = INTERVAL.toNanos() / (hasBacklog(lastReport) ? STALL_PROBE_COUNT : 1);
         long dueNs = runtime.getMonotonicNs() + delayNs;
         TaskGuard.scheduleTask(timer, delayNs, () -> {
             cpu.addStall(runtime.getMonotonicNs() - dueNs);
@@ -125,7 +126,7 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
             return;
         }
         BacklogReport report = createReport();
-        if (!report.equals(lastReport) || ClusterBacklog.hasBacklog(report)) {
+        if (!report.equals(lastReport) || hasBacklog(report)) {
             lastReport = report;
             senders.forEach(sender -> sender.send(report));
         }
@@ -145,17 +146,13 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
                 .addAllZoneBacklogs(zones)
                 .addAllPartitionBacklogs(partitions)
                 .build();
-        if (!ClusterBacklog.hasBacklog(report)) {
+        if (!hasBacklog(report)) {
             return report;
         }
         if (cpu.getState() != CpuState.CPU_FREE
                 && Stream.concat(zones.stream(), partitions.stream())
                         .anyMatch(backlog -> backlog.getAgeMs() >= MIN_OVERLOAD_AGE_MS)) {
-            overloadStartNs = isOverloaded() ? overloadStartNs : lastReportNs;
             overloadEndNs = lastReportNs + OVERLOAD_DURATION_NS;
-        }
-        if (isOverloaded() && lastReportNs - overloadStartNs >= SHEDDING_DURATION_NS) {
-            report = report.toBuilder().setSheddingFailed(true).build();
         }
         return isFailingOver() ? clearBacklogs(report) : report;
     }

@@ -70,7 +70,9 @@ final class ZoneActor {
     Optional<Backlog> measureBacklog() {
         return getState() == ZoneState.LIVE
                         && getLoad().getQueryCount() + getLoad().getShadowCount() > 0
-                ? Optional.of(lifecycle.backlog.measureBacklog())
+                ? Optional.of(lifecycle.backlog.measureBacklog().toBuilder()
+                        .setHasFilter(!key.getSelector().isEmpty())
+                        .build())
                 : Optional.empty();
     }
 

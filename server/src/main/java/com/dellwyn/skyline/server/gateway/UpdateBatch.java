@@ -71,13 +71,14 @@ final class UpdateBatch {
         Caller caller = AccessControl.getCaller(context);
         UpdateTimer.Attempt attempt = metrics.startAttempt(request);
         return admission
-                .runUpdates(context, request, fleet::guessPartition, () -> {
+                .runUpdates(context, request, fleet::guessPartition, part -> {
                     attempt.onAdmission();
                     return caller.allows(Scope.WRITE)
-                            ? fleet.applyUpdates(request)
-                            : fleet.applyCarrierUpdates(request, caller.carrierId());
+                            ? fleet.applyUpdates(part)
+                            : fleet.applyCarrierUpdates(part, caller.carrierId());
                 })
                 .whenComplete((response, _) -> attempt.onResponse(response))
+                .thenApply(response -> markInvalidUpdates(request, response, fleet))
                 .exceptionallyCompose(failure -> splitRefusal(request, failure, fleet))
                 .thenApply(this::insertErrors)
                 .whenComplete((response, failure) -> {
@@ -91,25 +92,37 @@ final class UpdateBatch {
                 });
     }
 
-    /**
-     * Returns a result per update if {@code failure} refuses a request that has invalid updates, else {@code failure}.
-     * Admission precedes validation, but a client must not retry an update that is invalid.
-     */
+    /** Returns a result per update if {@code failure} refuses a request that has invalid updates, else {@code failure}. */
     private CompletableFuture<UpdateResponse> splitRefusal(UpdateRequest request, Throwable failure, Fleet fleet) {
         Status status = Status.fromThrowable(failure);
         if (status.getCode() != Status.Code.RESOURCE_EXHAUSTED) {
             return CompletableFuture.failedFuture(failure);
         }
-        Map<Integer, Status> invalidUpdates = fleet.findInvalidUpdates(request);
-        if (invalidUpdates.isEmpty() && errorsByIndex.isEmpty()) {
-            return CompletableFuture.failedFuture(failure);
+        UpdateResponse.Builder refusals = UpdateResponse.newBuilder();
+        request.getUpdatesList().forEach(update -> refusals.addResults(createErrorResult(update.getTruckId(), status)));
+        UpdateResponse response = markInvalidUpdates(request, refusals.build(), fleet);
+        return errorsByIndex.isEmpty() && response.getResultsList().stream().allMatch(UpdateBatch::isRefusal)
+                ? CompletableFuture.failedFuture(failure)
+                : CompletableFuture.completedFuture(response);
+    }
+
+    /** Admission precedes validation, but a client must not retry an update that is invalid. */
+    private static UpdateResponse markInvalidUpdates(UpdateRequest request, UpdateResponse response, Fleet fleet) {
+        if (response.getResultsList().stream().noneMatch(UpdateBatch::isRefusal)) {
+            return response;
         }
-        UpdateResponse.Builder response = UpdateResponse.newBuilder();
-        for (int index = 0; index < request.getUpdatesCount(); index++) {
-            response.addResults(createErrorResult(
-                    request.getUpdates(index).getTruckId(), invalidUpdates.getOrDefault(index, status)));
-        }
-        return CompletableFuture.completedFuture(response.build());
+        UpdateResponse.Builder marked = response.toBuilder();
+        fleet.findInvalidUpdates(request).forEach((index, status) -> {
+            if (isRefusal(response.getResults(index))) {
+                marked.setResults(
+                        index, createErrorResult(request.getUpdates(index).getTruckId(), status));
+            }
+        });
+        return marked.build();
+    }
+
+    private static boolean isRefusal(UpdateResult result) {
+        return result.getError().getCode().equals(Status.Code.RESOURCE_EXHAUSTED.name());
     }
 
     private static UpdateResult createErrorResult(String truckId, Status status) {

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 class RefusedUpdateTest {
     private static final Update VALID =
             Update.newBuilder().setTruckId("T").setRating(4).build();
+    private static final Update HEALTHY = VALID.toBuilder().setTruckId("H").build();
     private static final Update INVALID = VALID.toBuilder().setRating(99).build();
 
     @AutoClose
@@ -44,7 +45,7 @@ class RefusedUpdateTest {
     private final FakeFleet fleet = new FakeFleet() {
         @Override
         public int guessPartition(Update update) {
-            return 0;
+            return update.getTruckId().equals(HEALTHY.getTruckId()) ? 1 : 0;
         }
 
         @Override
@@ -58,7 +59,7 @@ class RefusedUpdateTest {
     };
     private final RequestAdmission admission = new RequestAdmission(
             () -> Lag.LAG_NONE,
-            () -> new ClusterBacklog(Map.of(0, Duration.ofSeconds(30).toNanos()), Set.of(0)),
+            () -> new ClusterBacklog(true, Map.of(0, Duration.ofSeconds(30).toNanos()), Set.of(0)),
             process.createUrgentScheduler("gateway"),
             process,
             registry);
@@ -85,6 +86,12 @@ class RefusedUpdateTest {
         assertThat(readErrorCodes(withInvalid)).containsExactly("RESOURCE_EXHAUSTED", "INVALID_ARGUMENT");
         assertThat(readErrorCodes(withUndecodable)).containsExactly("INVALID_ARGUMENT", "RESOURCE_EXHAUSTED");
         assertThat(valid.exceptionNow()).hasMessageContaining("RESOURCE_EXHAUSTED");
+    }
+
+    @Test
+    void invalidUpdateOfARefusedPartIsNotReportedAsRefused() {
+        assertThat(readErrorCodes(sendUpdates(List.of(VALID, HEALTHY, INVALID))))
+                .containsExactly("RESOURCE_EXHAUSTED", "", "INVALID_ARGUMENT");
     }
 
     private CompletableFuture<UpdateResponse> sendUpdates(List<Update> updates) {

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.backlog.ClusterBacklog;
+import com.dellwyn.skyline.server.gateway.limit.WriteAdmission.RequestKind;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
@@ -17,6 +18,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
@@ -39,6 +41,9 @@ public final class RequestAdmission {
     /** The property is for comparisons with no admission, as in journal/write-admission.md. Answers then lag without a bound. */
     private static final boolean IGNORES_BACKLOGS = Boolean.getBoolean("skyline.ignoreLag");
 
+    /** The limited part of a request counts as mixed if the other part has at least this share of its updates. */
+    private static final double MIN_MIXED_SHARE = 0.25;
+
     private final WriteAdmission writes;
     private final OneShotBudget<ClientKey> oneShots;
     private final NodeRuntime runtime;
@@ -54,19 +59,25 @@ public final class RequestAdmission {
             MeterRegistry registry) {
         this.runtime = runtime;
         writes = new WriteAdmission(
-                IGNORES_BACKLOGS ? () -> ClusterBacklog.NONE : backlogs, timer, runtime::getMonotonicNs);
+                IGNORES_BACKLOGS ? () -> ClusterBacklog.NONE : backlogs,
+                timer,
+                runtime::getMonotonicNs,
+                runtime.getCoreCount());
         oneShots = new OneShotBudget<>(ONE_SHOT_MEMBERS_PER_CORE_SECOND * CORE_COUNT, runtime.getMonotonicNs());
         refusedUpdateRequests = registry.counter("skyline.gateway.refusals", "request", "updates");
         refusedOneShots = registry.counter("skyline.gateway.refusals", "request", "one_shot");
         Gauge.builder("skyline.gateway.limited.writers", writes::countWaitingWriters)
                 .register(registry);
-        Gauge.builder("skyline.gateway.limited.partitions", writes::countLimitedPartitions)
+        Gauge.builder(
+                        "skyline.gateway.limited.partitions",
+                        () -> writes.getOverloadedPartitions().size())
                 .register(registry);
         TaskGuard.repeatTask(timer, OneShotBudget.TICK, () -> onTick(lags.get()));
     }
 
     /**
-     * Returns the result of {@code call}, which applies {@code request}, or fails with RESOURCE_EXHAUSTED.
+     * Passes {@code request} to {@code call}, in two parts if only some of its updates are for overloaded partitions. The
+     * updates of a refused part get RESOURCE_EXHAUSTED as their result, and without an admitted part the request fails with it.
      *
      * @param partitionFinder returns the probable partition of an update, or a negative value
      */
@@ -74,12 +85,32 @@ public final class RequestAdmission {
             ServiceRequestContext context,
             UpdateRequest request,
             ToIntFunction<Update> partitionFinder,
-            Supplier<CompletableFuture<UpdateResponse>> call) {
-        WriteAdmission.Permit permit = writes.addRequest(
-                ClientKey.fromRequest(context),
-                request.getUpdatesCount(),
-                index -> partitionFinder.applyAsInt(request.getUpdates(index)));
-        return runAfterEvent(context, permit.start, call).whenComplete((response, _) -> {
+            Function<UpdateRequest, CompletableFuture<UpdateResponse>> call) {
+        Set<Integer> overloaded = writes.getOverloadedPartitions();
+        if (overloaded.isEmpty()) {
+            return runPart(context, request, RequestKind.UNLIMITED, call);
+        }
+        SplitRequest split = new SplitRequest(request, update -> {
+            int partition = partitionFinder.applyAsInt(update);
+            return partition < 0 || overloaded.contains(partition);
+        });
+        int otherCount = split.otherPart.getUpdatesCount();
+        if (otherCount == 0 || otherCount == request.getUpdatesCount()) {
+            return runPart(context, request, otherCount == 0 ? RequestKind.LIMITED : RequestKind.UNLIMITED, call);
+        }
+        boolean isMixed = otherCount >= MIN_MIXED_SHARE * request.getUpdatesCount();
+        return split.mergeResponses(
+                runPart(context, split.limitedPart, isMixed ? RequestKind.MIXED : RequestKind.LIMITED, call),
+                runPart(context, split.otherPart, RequestKind.UNLIMITED, call));
+    }
+
+    private CompletableFuture<UpdateResponse> runPart(
+            ServiceRequestContext context,
+            UpdateRequest part,
+            RequestKind kind,
+            Function<UpdateRequest, CompletableFuture<UpdateResponse>> call) {
+        WriteAdmission.Permit permit = writes.addRequest(ClientKey.fromRequest(context), part.getUpdatesCount(), kind);
+        return runAfterEvent(context, permit.start, () -> call.apply(part)).whenComplete((response, _) -> {
             permit.end(response);
             refusedUpdateRequests.increment(permit.start.isCompletedExceptionally() ? 1 : 0);
         });

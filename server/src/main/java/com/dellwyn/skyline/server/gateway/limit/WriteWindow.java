@@ -22,9 +22,6 @@ final class WriteWindow {
     /** Bounds the history while an engine hangs. */
     private static final long MAX_AGE_NS = TimeUnit.SECONDS.toNanos(20);
 
-    /** Outlasts the time between the end of one long tick and the report of the next. */
-    private static final long LIMIT_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(1_700);
-
     /** While requests wait and no engine has a backlog, the rate cannot be measured, and doubles in this time. */
     private static final long DOUBLING_TIME_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
@@ -43,7 +40,6 @@ final class WriteWindow {
     private int[] newCounts = new int[0];
     private int[] unappliedCounts = new int[0];
     private int inFlightCount;
-    private long limitEndNs;
     private long lastBacklogNs;
     private long lastPollNs;
     private double rate = MIN_RATE;
@@ -53,11 +49,6 @@ final class WriteWindow {
     private Interval lastApplied = new Interval(0, newCounts, newCounts, 0);
 
     private long lastDelayNs = MAX_AGE_NS;
-
-    /** The result must not be modified. */
-    BitSet getLimitedPartitions() {
-        return limitedPartitions;
-    }
 
     WriteWindow(long nowNs) {
         lastPollNs = nowNs;
@@ -94,12 +85,8 @@ final class WriteWindow {
 
     /** Ends the interval of the changes since the last call, which were acknowledged until {@code lastChangeNs}. */
     void onPoll(ClusterBacklog backlog, long lastChangeNs, boolean hasQueue, long nowNs) {
-        if (!backlog.overloadedPartitions().isEmpty()) {
-            backlog.overloadedPartitions().forEach(limitedPartitions::set);
-            limitEndNs = nowNs + LIMIT_DURATION_NS;
-        } else if (nowNs - limitEndNs >= 0) {
-            limitedPartitions.clear();
-        }
+        limitedPartitions.clear();
+        backlog.overloadedPartitions().forEach(limitedPartitions::set);
         if (Arrays.stream(newCounts).anyMatch(count -> count > 0)) {
             unappliedIntervals.add(new Interval(lastChangeNs, newCounts, unappliedCounts.clone(), inFlightCount));
             newCounts = new int[newCounts.length];

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.backlog.ClusterBacklog;
+import com.dellwyn.skyline.server.backlog.OverloadDetector;
 import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.BacklogReport;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
@@ -28,12 +29,13 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A gateway's {@link RequestAdmission} in virtual time, between an open-loop writer and a queue that stands for the slowest
- * zones of a busy node. Rates are in requests per second.
+ * zones. Rates are in requests per second.
  */
 final class AdmissionFreshnessTest {
     private static final Duration PROMISED_LAG = Duration.ofSeconds(2);
@@ -57,6 +59,8 @@ final class AdmissionFreshnessTest {
             .build();
     private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
     private final Queue<Long> unappliedAckTimesNs = new ArrayDeque<>();
+    private final OverloadDetector detector = new OverloadDetector();
+    private CpuState cpuState = CpuState.CPU_BUSY;
     private int reportedBacklogMs;
     private int otherUpdatesPerRequest;
     private long acknowledgedCount;
@@ -75,9 +79,6 @@ final class AdmissionFreshnessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the updates of the first half second are acknowledged before any backlog is reported",
-            withExceptions = AssertionError.class)
     void burstOfFiveTimesTheCapacityStaysFresh() {
         assertThat(measureMaxLag(20, 10 * STEADY_RATE, 2 * STEADY_RATE)).isLessThan(PROMISED_LAG);
     }
@@ -121,6 +122,12 @@ final class AdmissionFreshnessTest {
     }
 
     @Test
+    void smallLossOfCapacityBesideIdleCpusStaysFresh() {
+        cpuState = CpuState.CPU_FREE;
+        smallLossOfCapacityStaysFresh();
+    }
+
+    @Test
     void fivefoldCostPerUpdateStaysFresh() {
         assertThat(measureMaxLag(30, STEADY_RATE, 2 * STEADY_RATE / 5)).isLessThan(PROMISED_LAG);
     }
@@ -140,8 +147,10 @@ final class AdmissionFreshnessTest {
         assertThat(measureMaxLag(20, STEADY_RATE, 2 * STEADY_RATE / 10)).isLessThan(PROMISED_LAG);
     }
 
-    @Test
-    void overloadedZoneGetsMostOfItsCapacityAndLimitsNoOtherPartition() {
+    @ParameterizedTest
+    @EnumSource(names = {"CPU_FREE", "CPU_BUSY"})
+    void overloadedZoneGetsMostOfItsCapacityAndLimitsNoOtherPartition(CpuState state) {
+        cpuState = state;
         otherUpdatesPerRequest = UPDATES_PER_REQUEST;
         var _ = measureMaxLag(20, STEADY_RATE, 2 * STEADY_RATE);
         acknowledgedCount = 0;
@@ -154,8 +163,10 @@ final class AdmissionFreshnessTest {
         assertThat(otherAcknowledgedCount).isGreaterThan(offeredCount * 98 / 100);
     }
 
-    @Test
-    void endOfALongTickAdmitsNoSecondBacklog() {
+    @ParameterizedTest
+    @EnumSource(names = {"CPU_FREE", "CPU_BUSY"})
+    void endOfALongTickAdmitsNoSecondBacklog(CpuState state) {
+        cpuState = state;
         var _ = measureMaxLag(8, STEADY_RATE, 0);
         int appliedRate = unappliedAckTimesNs.size() / UPDATES_PER_REQUEST / 8;
         unappliedAckTimesNs.clear();
@@ -188,8 +199,10 @@ final class AdmissionFreshnessTest {
                 .isZero();
     }
 
-    @Test
-    void fullRateReturnsAfterAZoneHasStalled() {
+    @ParameterizedTest
+    @EnumSource(names = {"CPU_FREE", "CPU_BUSY"})
+    void fullRateReturnsAfterAZoneHasStalled(CpuState state) {
+        cpuState = state;
         var _ = measureMaxLag(3, STEADY_RATE, 0);
         var _ = measureMaxLag(6, STEADY_RATE, 3 * STEADY_RATE);
         acknowledgedCount = 0;
@@ -197,6 +210,33 @@ final class AdmissionFreshnessTest {
         var _ = measureMaxLag(5, STEADY_RATE, 3 * STEADY_RATE);
 
         assertThat(acknowledgedCount).isGreaterThanOrEqualTo(5L * STEADY_RATE * UPDATES_PER_REQUEST);
+    }
+
+    @Test
+    void refusedUpdatesKeepTheirIndicesAndDoNotDelayTheOthers() {
+        cpuState = CpuState.CPU_FREE;
+        var _ = measureMaxLag(3, STEADY_RATE, 0);
+        var _ = measureMaxLag(2, 0, 0);
+        acknowledgedCount = 0;
+        int pairCount = 100;
+        UpdateRequest.Builder request = UpdateRequest.newBuilder();
+        for (int count = 0; count < pairCount; count++) {
+            request.addUpdates(createUpdate(SLOW_PARTITION)).addUpdates(createUpdate(OTHER_PARTITION));
+        }
+
+        CompletableFuture<UpdateResponse> response = sendRequest(request.build());
+        assertThat(otherAcknowledgedCount).isEqualTo(pairCount);
+        simulation.runFor(Duration.ofMillis(150));
+
+        assertThat(acknowledgedCount).isZero();
+        List<UpdateResult> results =
+                response.getNow(UpdateResponse.getDefaultInstance()).getResultsList();
+        assertThat(results).hasSize(2 * pairCount);
+        for (int index = 0; index < results.size(); index++) {
+            assertThat(results.get(index).getTruckId())
+                    .isEqualTo(request.getUpdates(index).getTruckId());
+            assertThat(results.get(index).getError().getCode()).isEqualTo(index % 2 == 0 ? "RESOURCE_EXHAUSTED" : "");
+        }
     }
 
     private Duration measureColdStartLag() {
@@ -207,8 +247,6 @@ final class AdmissionFreshnessTest {
     private Duration measureMaxLag(int seconds, int offeredRate, int appliedRate) {
         UpdateRequest request = UpdateRequest.newBuilder()
                 .addAllUpdates(Collections.nCopies(UPDATES_PER_REQUEST, createUpdate(SLOW_PARTITION)))
-                .build();
-        UpdateRequest otherRequest = UpdateRequest.newBuilder()
                 .addAllUpdates(Collections.nCopies(otherUpdatesPerRequest, createUpdate(OTHER_PARTITION)))
                 .build();
         int appliedCount = appliedRate / STEPS_PER_SECOND * UPDATES_PER_REQUEST;
@@ -216,7 +254,6 @@ final class AdmissionFreshnessTest {
         for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
             for (int count = 0; count < offeredRate / STEPS_PER_SECOND; count++) {
                 var _ = sendRequest(request);
-                var _ = sendRequest(otherRequest);
             }
             simulation.runFor(STEP);
             maxLagNs = Math.max(maxLagNs, getLagNs());
@@ -240,8 +277,7 @@ final class AdmissionFreshnessTest {
     }
 
     private CompletableFuture<UpdateResponse> sendRequest(UpdateRequest request) {
-        return admission.runUpdates(
-                context, request, AdmissionFreshnessTest::getPartition, () -> acknowledgeRequest(request));
+        return admission.runUpdates(context, request, AdmissionFreshnessTest::getPartition, this::acknowledgeRequest);
     }
 
     private CompletableFuture<UpdateResponse> acknowledgeRequest(UpdateRequest request) {
@@ -253,18 +289,23 @@ final class AdmissionFreshnessTest {
             } else {
                 otherAcknowledgedCount++;
             }
-            response.addResults(UpdateResult.newBuilder().setApplied(true).setPartition(getPartition(update)));
+            response.addResults(UpdateResult.newBuilder()
+                    .setTruckId(update.getTruckId())
+                    .setApplied(true)
+                    .setPartition(getPartition(update)));
         }
         return CompletableFuture.completedFuture(response.build());
     }
 
     private ClusterBacklog createBacklog() {
-        return ClusterBacklog.mergeReports(List.of(BacklogReport.newBuilder()
-                .setCpuState(CpuState.CPU_BUSY)
-                .addZoneBacklogs(Backlog.newBuilder()
-                        .setAgeMs(reportedBacklogMs < BacklogMeter.MIN_AGE_MS ? 0 : reportedBacklogMs)
-                        .addPartitions(SLOW_PARTITION))
-                .build()));
+        return detector.mergeReports(
+                List.of(BacklogReport.newBuilder()
+                        .setCpuState(cpuState)
+                        .addZoneBacklogs(Backlog.newBuilder()
+                                .setAgeMs(reportedBacklogMs < BacklogMeter.MIN_AGE_MS ? 0 : reportedBacklogMs)
+                                .addPartitions(SLOW_PARTITION))
+                        .build()),
+                process.getMonotonicNs());
     }
 
     private long getLagNs() {

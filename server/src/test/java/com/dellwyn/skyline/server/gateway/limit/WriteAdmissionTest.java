@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.backlog.ClusterBacklog;
+import com.dellwyn.skyline.server.backlog.OverloadDetector;
 import com.dellwyn.skyline.server.phase.EnginePhases;
 import com.dellwyn.skyline.server.proto.BacklogReport;
 import com.dellwyn.skyline.server.proto.CpuState;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open-loop writers at two gateways, and one engine whose tick takes all its queued input, in virtual time. */
@@ -38,6 +40,7 @@ final class WriteAdmissionTest {
     private final SimulatedProcess process = new SimulatedProcess(simulation, 1);
     private final BacklogMeter meter =
             new BacklogMeter(process::getMonotonicNs, EnginePhases.createForZone(new SimpleMeterRegistry(), "zone"));
+    private final OverloadDetector detector = new OverloadDetector();
     private final List<Writer> writers = new ArrayList<>();
     private final WriteAdmission firstGateway = createGateway();
     private final WriteAdmission secondGateway = createGateway();
@@ -66,7 +69,7 @@ final class WriteAdmissionTest {
         void sendRequest() {
             int updateCount = (int) (rate * STEP.toMillis() / 1_000);
             long sendMs = process.getMonotonicMs();
-            WriteAdmission.Permit permit = gateway.addRequest(this, updateCount, _ -> 0);
+            WriteAdmission.Permit permit = gateway.addRequest(this, updateCount, WriteAdmission.RequestKind.LIMITED);
             var _ = permit.start.whenComplete((_, refusal) -> {
                 maxWaitMs = Math.max(maxWaitMs, process.getMonotonicMs() - sendMs);
                 if (refusal == null) {
@@ -110,12 +113,38 @@ final class WriteAdmissionTest {
     }
 
     @Test
-    void backlogOnANodeWithFreeCpuTimeDelaysNoWriter() {
+    void singleStallOnANodeWithFreeCpuTimeDelaysNoWriter() {
         cpuState = CpuState.CPU_FREE;
-        capacity = STEADY_RATE / 2;
+        capacity = 10 * STEADY_RATE;
+        nextStall = Duration.ofMillis(1_800);
         runLoad(10);
 
-        assertThat(maxLagMs).isGreaterThan(PROMISED_LAG_MS);
+        assertThat(maxLagMs).isGreaterThan(1_800);
+        assertThat(steadyWriter.maxWaitMs).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CPU_FREE", "CPU_BUSY"})
+    void lagOfAZoneThatCannotKeepUpIsBounded(CpuState state) {
+        cpuState = state;
+        capacity = STEADY_RATE / 2;
+        runLoad(15);
+
+        runLoad(40);
+
+        assertThat(maxLagMs).isLessThan(PROMISED_LAG_MS);
+        assertThat(steadyWriter.admittedCount).isGreaterThan(40L * capacity * 85 / 100);
+    }
+
+    @Test
+    void burstOfTenTimesTheRateIsDelayedBrieflyIfTheEngineKeepsUp() {
+        capacity = 100 * STEADY_RATE;
+        steadyWriter.rate = 10 * STEADY_RATE;
+        runLoad(2);
+        assertThat(steadyWriter.maxWaitMs).isLessThan(600);
+
+        runLoad(5);
+
         assertThat(steadyWriter.maxWaitMs).isZero();
     }
 
@@ -214,7 +243,7 @@ final class WriteAdmissionTest {
     }
 
     private WriteAdmission createGateway() {
-        return new WriteAdmission(() -> backlog, process.createUrgentScheduler("gateway"), process::getMonotonicNs);
+        return new WriteAdmission(() -> backlog, process.createUrgentScheduler("gateway"), process::getMonotonicNs, 2);
     }
 
     /** Resets the figures first. */
@@ -255,10 +284,12 @@ final class WriteAdmissionTest {
     }
 
     private void sendReport() {
-        backlog = ClusterBacklog.mergeReports(List.of(BacklogReport.newBuilder()
-                .setCpuState(cpuState)
-                .addZoneBacklogs(meter.measureBacklog())
-                .build()));
+        backlog = detector.mergeReports(
+                List.of(BacklogReport.newBuilder()
+                        .setCpuState(cpuState)
+                        .addZoneBacklogs(meter.measureBacklog())
+                        .build()),
+                process.getMonotonicNs());
         simulation.schedule(REPORT_INTERVAL, this::sendReport);
     }
 }
