@@ -57,6 +57,11 @@ public final class ExpectedAnswer {
         return entry == null ? 0 : probabilities.computeProbability(entry.classIndex(), 0);
     }
 
+    /** Returns whether an answer may either hold or lack a truck, because it is within the tolerance below the threshold. */
+    public boolean isBorderline(String truckId) {
+        return !members.containsKey(truckId) && getProbability(truckId) >= threshold - PROBABILITY_TOLERANCE;
+    }
+
     /** Returns the probability of each truck that the whole answer must hold, by truck id. */
     public Map<String, Double> getMembers() {
         return new HashMap<>(members);

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.bench.simulation;
 
 import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.bench.oracle.ExpectedAnswer;
 import com.dellwyn.skyline.bench.oracle.Oracle;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Candidate;
@@ -16,12 +17,14 @@ import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.model.Quantity;
 import com.dellwyn.skyline.server.model.Windows;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A client's view of one query: the answer that it built from deltas. */
 public final class SimulatedQuery implements AnswerSink {
@@ -29,6 +32,11 @@ public final class SimulatedQuery implements AnswerSink {
     private final Consumer<Query> closer;
     private final Map<String, Member> members = new HashMap<>();
     private final boolean isPrivate;
+
+    /** The removals of trucks that were no members, since the last {@link #verifyAnswer}. */
+    private final List<String> unmatchedRemovals = new ArrayList<>();
+
+    private @Nullable ExpectedAnswer lastExpected;
     private Query query;
     private Subscribe request;
     private QueryParameters parameters;
@@ -125,6 +133,11 @@ public final class SimulatedQuery implements AnswerSink {
         acceptsAnyRemoval = true;
     }
 
+    /** Returns the removals of trucks that were no members, which the next {@link #verifyAnswer} would check. */
+    List<String> getUnmatchedRemovals() {
+        return unmatchedRemovals;
+    }
+
     Query getQuery() {
         return query;
     }
@@ -162,7 +175,16 @@ public final class SimulatedQuery implements AnswerSink {
 
     /** Throws an AssertionError unless the answer is the oracle's. */
     public void verifyAnswer(Oracle oracle) {
-        List<String> differences = oracle.computeAnswer(request).findDifferences(members.values(), totalCount);
+        ExpectedAnswer expected = oracle.computeAnswer(request);
+        for (String truckId : unmatchedRemovals) {
+            // A zone also tracks the trucks just below the threshold, and sends their changes as removals.
+            if (!expected.isBorderline(truckId) && (lastExpected == null || !lastExpected.isBorderline(truckId))) {
+                throw createRemovalError(truckId);
+            }
+        }
+        unmatchedRemovals.clear();
+        lastExpected = expected;
+        List<String> differences = expected.findDifferences(members.values(), totalCount);
         if (!differences.isEmpty()) {
             throw new AssertionError("wrong answer: " + differences.getFirst());
         }
@@ -201,8 +223,19 @@ public final class SimulatedQuery implements AnswerSink {
 
     @Override
     public void onRemoval(byte[] truck) {
-        if (members.remove(TruckRecord.getId(truck)) == null && (!acceptsAnyRemoval || request.hasLimit())) {
-            throw new AssertionError("wrong answer: removal of " + TruckRecord.getId(truck) + ", which is no member");
+        String truckId = TruckRecord.getId(truck);
+        if (members.remove(truckId) != null) {
+            return;
         }
+        if (request.hasLimit()) {
+            throw createRemovalError(truckId);
+        }
+        if (!acceptsAnyRemoval) {
+            unmatchedRemovals.add(truckId);
+        }
+    }
+
+    private static AssertionError createRemovalError(String truckId) {
+        return new AssertionError("wrong answer: removal of " + truckId + ", which is no member");
     }
 }

@@ -162,5 +162,6 @@ class DensePortTest {
     private void verifyAnswers() {
         IntStream.range(0, QUERY_COUNT / 10)
                 .forEach(rank -> queries.get(10 * rank).verifyAnswer(oracle));
+        assertThat(queries).allMatch(query -> query.getUnmatchedRemovals().isEmpty());
     }
 }

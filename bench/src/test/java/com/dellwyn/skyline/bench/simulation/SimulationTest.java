@@ -21,6 +21,11 @@ class SimulationTest {
     }
 
     @Test
+    void theRemovalOfATruckWithinTheToleranceBelowTheThresholdIsAccepted() {
+        assertThat(EvaluatorSimulation.runDenseSeeds(181, 182)).isPositive();
+    }
+
+    @Test
     void everyAnswerOfARelocatedQueryIsExact() {
         assertThat(EvaluatorSimulation.runRelocationSeeds(0, DENSE_SEED_COUNT)).isGreaterThan(50_000);
     }
