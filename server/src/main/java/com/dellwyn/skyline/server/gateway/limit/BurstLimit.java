@@ -34,7 +34,7 @@ final class BurstLimit {
     }
 
     boolean hasCapacity() {
-        return recentCount < Math.max(minUpdateCount, MAX_BURST_DURATION_S * peakRate);
+        return recentCount < Math.max((double) minUpdateCount, MAX_BURST_DURATION_S * peakRate);
     }
 
     void addAdmission(int updateCount, long nowNs) {

@@ -176,7 +176,7 @@ final class WriteAdmission {
             boolean isOnset = lastPollNs - overloadStartNs < ONSET_DURATION.toNanos();
             return window.estimateDelayNs() < (isOnset ? ONSET_TARGET_SHARE : 1) * writers.targetNs();
         }
-        return writers == steadyWriters || !backlog.hasQueries() || burstLimit.hasCapacity();
+        return writers.equals(steadyWriters) || !backlog.hasQueries() || burstLimit.hasCapacity();
     }
 
     private void startRequest(Permit permit) {
