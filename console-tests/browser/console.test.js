@@ -399,8 +399,9 @@ function defineTests(browserName) {
     await waitForSelection("cheap");
     // The truck with the highest price and rating is at the top right of these axes.
     await page.selectOption("#x-axis", "Rating");
-    const plot = await getBounds(page, "#plot-canvas");
     await waitUntilEqual(async () => {
+      // The banner of a stale answer moves the plot while it is shown.
+      const plot = await getBounds(page, "#plot-canvas");
       await page.mouse.click(plot.x + plot.width - 31, plot.y + 21);
       return page.locator("#tooltip .truck-id:visible").allTextContents();
     }, [MARKUP_ID]);

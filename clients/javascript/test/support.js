@@ -20,7 +20,8 @@ export function readToken(role) {
 /** @param {Partial<ClientOptions>} [options] */
 export function createClient(options) {
   return new SkylineClient({
-    urls: NODES.map(({ url }) => url),
+    // A client that leaves a slow gateway repeats its calls, which changes their results.
+    urls: [NODES[0].url],
     token: readToken("write"),
     timeoutMs: 90_000,
     ...options,

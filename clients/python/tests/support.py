@@ -24,7 +24,8 @@ def read_token(role: str) -> str:
 def create_client(urls: list[str] | None = None, **options: Any) -> SkylineClient:
     ssl_context = ssl.create_default_context(cafile=_DIRECTORY / "security/ca.pem")
     defaults: dict[str, Any] = {"token": read_token("write"), "ssl_context": ssl_context, "timeout_seconds": 90}
-    return SkylineClient(urls or [node["url"] for node in NODES], **(defaults | options))
+    # A client that leaves a slow gateway repeats its calls, which changes their results.
+    return SkylineClient(urls or [NODES[0]["url"]], **(defaults | options))
 
 
 def create_truck(equipment: str, name: str, **fields: object) -> Update:
