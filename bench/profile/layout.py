@@ -11,6 +11,7 @@ CONTROL_NODE_COUNT = 3
 class Node:
     host: str
     roles: list[str]
+    site: str
 
 
 @dataclasses.dataclass(frozen=True)
@@ -32,7 +33,9 @@ class Layout:
     @staticmethod
     def read_file(path: Path, skyline: Path) -> "Layout":
         fields = json.loads(path.read_text())
-        fields["nodes"] = [Node(host, group["roles"]) for group in fields["nodes"] for host in group["hosts"]]
+        fields["nodes"] = [
+            Node(host, group["roles"], group.get("site", "")) for group in fields["nodes"] for host in group["hosts"]
+        ]
         return Layout(path=path.resolve(), skyline=skyline.resolve(), **fields)
 
     def get_public_port(self, index: int) -> int:
@@ -41,8 +44,8 @@ class Layout:
     def get_url(self, index: int) -> str:
         return f"http://{self.nodes[index].host}:{self.get_public_port(index)}"
 
-    def list_gateway_urls(self) -> list[str]:
-        return [self.get_url(index) for index, node in enumerate(self.nodes) if "gateway" in node.roles]
+    def list_gateway_indices(self) -> list[int]:
+        return [index for index, node in enumerate(self.nodes) if "gateway" in node.roles]
 
     def create_node_settings(self, index: int, data_directory: Path) -> dict[str, Any]:
         """The first three nodes also have the control role. Nodes on several hosts run without TLS or tokens."""
@@ -53,6 +56,7 @@ class Layout:
         return {
             "node_id": index,
             "roles": node.roles + (["control"] if index < CONTROL_NODE_COUNT else []),
+            "site": node.site,
             "data_dir": str(data_directory.resolve()),
             "public_address": f"{bind_host}:{port}",
             "advertised_public_address": f"{node.host}:{port}",

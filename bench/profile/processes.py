@@ -55,7 +55,7 @@ def run_node(layout: Layout, index: int, output_directory: Path, data_directory:
             # It waits for the other founders.
             subprocess.run([layout.skyline, "init", "--config", directory / "node.json"], check=False)
         readers = [lambda: sampler.read_metrics(url)]
-        if url == layout.list_gateway_urls()[0]:
+        if index == layout.list_gateway_indices()[0]:
             readers.append(lambda: sampler.read_status(url))
         sampler.record_samples(process, output_directory / f"{name}.jsonl", header | {"pid": process.pid}, readers)
     return process.returncode
@@ -67,12 +67,27 @@ def copy_with_times(lines: IO[str], path: Path) -> None:
             log.write(f"{time.time():.3f} {line}")
 
 
+def wait_for_gateways(layout: Layout) -> list[str]:
+    """Returns the URLs of the gateway pool, to which the manual tells users to point their clients."""
+    indices = layout.list_gateway_indices()
+    status: dict[str, Any] = {}
+
+    def read_status() -> bool:
+        status.update(json.loads(sampler.fetch_text(layout.get_url(indices[0]) + "/v1/status") or "{}"))
+        return len(status.get("nodes", [])) == len(layout.nodes)
+
+    wait_until(read_status, "a node has not joined")
+    idle_ids = {node.get("node_id", 0) for node in status["nodes"] if "gateway" in node.get("idle_roles", [])}
+    urls = [layout.get_url(index) for index in indices if index not in idle_ids]
+    wait_until(lambda: all(sampler.fetch_text(url + "/readyz") for url in urls), "a gateway is not ready")
+    return urls
+
+
 def run_driver(layout: Layout, index: int | None, output_directory: Path) -> int:
     """Runs a driver, or the verifier if index is None. The load starts at the Unix time in the start file."""
     output_directory.mkdir(parents=True, exist_ok=True)
     name = "verifier" if index is None else f"driver-{index}"
-    urls = layout.list_gateway_urls()
-    wait_until(lambda: all(sampler.fetch_text(url + "/readyz") for url in urls), "a gateway is not ready")
+    urls = wait_for_gateways(layout)
     header = sampler.describe_machine() | {"name": name, "role": name.partition("-")[0]}
     header["round_trip_ms"] = sampler.measure_round_trip_ms(layout.nodes[0].host, layout.get_public_port(0))
     if layout.pins_drivers and index is not None:
