@@ -20,6 +20,9 @@ The cluster gives such an update the current time, so a second delivery undoes l
 The first version kept one run per truck, and let a record with a lower timestamp bypass it. The independent check found that two producers then lose a record:
 1005, 1000, 1000 kept the first value at 1000. The model test had only rising timestamps. A record now joins the latest run within 2 s above it.
 
+Once no idle time settled a run, only records without a time closed one. In a topic of timed updates, one null value then held the commit until the next one,
+and 5,000,000 later records kept 200 MB of entries. Every record's timestamp now closes runs.
+
 The sink never waits for a result in `put`. Every update has a time, so retries need no order. Committing the consumed offsets, which is the default of `preCommit`, fails `ConnectorsTest` too.
 
 `PERMISSION_DENIED` is the code both for another carrier's truck and for a token without the scope. The second must not empty a topic into the dead-letter topic.
@@ -33,6 +36,9 @@ The task tells them apart by sending an empty update, which only the second refu
 | After a restart, publish only each truck's newest change | No truck goes back, but a warehouse loses the changes in between. Not built. |
 | Read the topic's end at the start | Needs the connector's own Kafka credentials. Not built. |
 | **Kafka's transactions, one per page** | A connector cannot see whether its worker has them, so it requires `exactly.once.support=required`. |
+
+The worker stores an offset only with a record, so the independent check found that a source failed when it restarted after an idle time above the feed's retention.
+Keeping the feed's files until a later change would have kept those of an empty partition for good. The source now writes a heartbeat to a second topic.
 
 A lost offset fails the task. A silent new export would hide a gap in a warehouse's history.
 

@@ -30,6 +30,8 @@ final class FleetReader {
     private static final String CUT_KEY = "after";
     private static final Duration FEED_WAIT = Duration.ofSeconds(1);
     private static final long RETRY_DELAY_MS = 1_000;
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(10);
+    private static final String HEARTBEAT_TOPIC_SUFFIX = "-heartbeats";
 
     private final SkylineClient client;
     private final String topic;
@@ -40,6 +42,7 @@ final class FleetReader {
     private @Nullable Stream<ExportPage> export;
     private Iterator<ExportPage> exportPages = Collections.emptyIterator();
     private long exportedCount;
+    private long lastRecordNanos = System.nanoTime();
 
     /** {@code offset} is the last one that the worker has stored for {@link #SOURCE_PARTITION}. */
     FleetReader(SkylineClient client, String topic, @Nullable Map<String, Object> offset) {
@@ -54,7 +57,7 @@ final class FleetReader {
         }
     }
 
-    /** Returns no records while the cluster is idle or unavailable. */
+    /** Returns no records while the cluster is unavailable, and at most a heartbeat while it is idle. */
     List<SourceRecord> readPage() throws InterruptedException {
         try {
             if (cut.isEmpty()) {
@@ -113,6 +116,17 @@ final class FleetReader {
             boolean isLast = records.size() == changes.size() - 1;
             records.add(ChangeEncoder.createRecord(
                     topic, change, SOURCE_PARTITION, isLast ? createOffset(nextCut) : offset));
+        }
+        if (records.isEmpty() && System.nanoTime() - lastRecordNanos >= HEARTBEAT_INTERVAL.toNanos()) {
+            // The worker stores an offset only with a record, and an idle fleet's last offset would leave the feed.
+            records.add(ChangeEncoder.createRecord(
+                    topic + HEARTBEAT_TOPIC_SUFFIX,
+                    Change.getDefaultInstance(),
+                    SOURCE_PARTITION,
+                    createOffset(nextCut)));
+        }
+        if (!records.isEmpty()) {
+            lastRecordNanos = System.nanoTime();
         }
         cut = nextCut;
         return records;

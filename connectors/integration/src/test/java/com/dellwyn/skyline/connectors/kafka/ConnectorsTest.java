@@ -83,6 +83,14 @@ final class ConnectorsTest extends DeploymentFixture {
             kafka.worker.kill();
             kafka.worker.start();
             sendUpdates(producer);
+
+            // Only a later timestamp lets the sink commit a record without a time. These are the only ones left.
+            for (int partition = 0; partition < 3; partition++) {
+                long timestampMs = System.currentTimeMillis() + 30_000;
+                producer.send(new ProducerRecord<>(
+                                "truck-updates", partition, timestampMs, "absent" + partition, (String) null))
+                        .get();
+            }
         }
 
         waitUntilAsserted(() -> assertThat(kafka.countCommittedRecords("sink")).isEqualTo(sentCount));
@@ -150,6 +158,23 @@ final class ConnectorsTest extends DeploymentFixture {
                 .extracting(ConsumerRecord::value)
                 .containsOnlyNulls());
         kafka.callUntilAccepted("DELETE", "/connectors/foreign", "");
+    }
+
+    @Test
+    void idleSourceKeepsItsStoredOffsetCurrent() throws Exception {
+        JsonNode firstCut = cluster.postJson("/v1/changes", Map.of()).get("through");
+        kafka.createConnectorAtCut("idle", kafka.createConfig("source").put("topic", "idle"), firstCut);
+
+        waitUntilAsserted(() -> {
+            String offset = JSON.readTree(kafka.callWorker("GET", "/connectors/idle/offsets", "")
+                            .body())
+                    .findValue("after")
+                    .asText();
+            assertThat(JSON.readTree("[" + offset + "]").get(0).asLong())
+                    .isGreaterThan(firstCut.get(0).asLong());
+        });
+        assertThat(kafka.readTopic("idle-heartbeats")).isNotEmpty();
+        kafka.callUntilAccepted("DELETE", "/connectors/idle", "");
     }
 
     private ObjectNode createSinkConfig(String topic) throws Exception {
@@ -222,9 +247,12 @@ final class ConnectorsTest extends DeploymentFixture {
         JsonNode page = cluster.postJson("/v1/changes", Map.of("after", cut));
         while (!page.get("changes").isEmpty()) {
             for (JsonNode change : page.get("changes")) {
-                histories
-                        .get(change.get("truck_id").asText())
-                        .add(new State(change.get("version").asLong(), getPrice(change.get("truck"))));
+                String truckId = change.get("truck_id").asText();
+                if (truckId.startsWith(PREFIX)) {
+                    histories
+                            .get(truckId)
+                            .add(new State(change.get("version").asLong(), getPrice(change.get("truck"))));
+                }
             }
             page = cluster.postJson("/v1/changes", Map.of("after", page.get("through")));
         }

@@ -8,8 +8,6 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -30,7 +28,6 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.awaitility.core.ThrowingRunnable;
@@ -40,34 +37,15 @@ final class KafkaDeployment implements AutoCloseable {
     final KafkaProcess broker;
     final KafkaProcess worker;
     private final SkylineCluster cluster;
-    private final String brokerAddress = "127.0.0.1:" + findFreePort();
-    private final String workerUrl = "http://127.0.0.1:" + findFreePort();
+    private final String brokerAddress = "127.0.0.1:" + KafkaProcess.findFreePort();
+    private final String workerUrl = "http://127.0.0.1:" + KafkaProcess.findFreePort();
     private final Admin admin = Admin.create(Map.of("bootstrap.servers", brokerAddress));
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     KafkaDeployment(Path directory, SkylineCluster cluster) throws Exception {
         this.cluster = cluster;
-        Path brokerFile = Files.writeString(directory.resolve("broker.properties"), """
-                process.roles=broker,controller
-                node.id=1
-                listeners=PLAINTEXT://%1$s,CONTROLLER://127.0.0.1:%2$d
-                controller.listener.names=CONTROLLER
-                controller.quorum.voters=1@127.0.0.1:%2$d
-                log.dirs=%3$s
-                auto.create.topics.enable=false
-                group.initial.rebalance.delay.ms=0
-                offsets.topic.num.partitions=1
-                offsets.topic.replication.factor=1
-                transaction.state.log.num.partitions=1
-                transaction.state.log.replication.factor=1
-                transaction.state.log.min.isr=1
-                """.formatted(
-                        brokerAddress, findFreePort(), directory.resolve("kafka")));
-        var formatter = new KafkaProcess(
-                "kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + brokerFile);
-        assertThat(formatter.start().waitFor()).isZero();
-        broker = new KafkaProcess("kafka.Kafka", brokerFile.toString());
+        broker = KafkaProcess.createBroker(directory, brokerAddress);
 
         Path workerFile = Files.writeString(
                 directory.resolve("worker.properties"),
@@ -221,11 +199,5 @@ final class KafkaDeployment implements AutoCloseable {
                 .replace(
                         "/opt/skyline/connectors",
                         ROOT.resolve("connectors/target/plugins").toString());
-    }
-
-    private static int findFreePort() throws IOException {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 }

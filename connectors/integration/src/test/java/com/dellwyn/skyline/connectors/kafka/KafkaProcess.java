@@ -1,10 +1,17 @@
 package com.dellwyn.skyline.connectors.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.apache.kafka.common.Uuid;
 
 /** One of Kafka's programs, run from the tests' class path. Its output goes to target/. */
 final class KafkaProcess {
@@ -12,15 +19,50 @@ final class KafkaProcess {
     private Process process;
 
     KafkaProcess(String mainClass, String... arguments) {
-        String java =
-                Objects.requireNonNullElse(System.getenv("WORKER_JAVA"), System.getProperty("java.home") + "/bin/java");
-        List<String> command = new ArrayList<>(
-                List.of(java, "-Xmx2g", "-Dlog.level=INFO", "-cp", System.getProperty("java.class.path"), mainClass));
+        List<String> command = new ArrayList<>(createCommand(mainClass, "INFO"));
         command.addAll(List.of(arguments));
         builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         Path.of("target", mainClass + ".log").toFile()));
+    }
+
+    static List<String> createCommand(String mainClass, String logLevel) {
+        String java =
+                Objects.requireNonNullElse(System.getenv("WORKER_JAVA"), System.getProperty("java.home") + "/bin/java");
+        return List.of(
+                java, "-Xmx2g", "-Dlog.level=" + logLevel, "-cp", System.getProperty("java.class.path"), mainClass);
+    }
+
+    static KafkaProcess createBroker(Path directory, String brokerAddress) throws Exception {
+        Path brokerFile = Files.writeString(directory.resolve("broker.properties"), """
+                process.roles=broker,controller
+                node.id=1
+                listeners=PLAINTEXT://%1$s,CONTROLLER://127.0.0.1:%2$d
+                controller.listener.names=CONTROLLER
+                controller.quorum.voters=1@127.0.0.1:%2$d
+                log.dirs=%3$s
+                auto.create.topics.enable=false
+                group.initial.rebalance.delay.ms=0
+                offsets.topic.num.partitions=1
+                offsets.topic.replication.factor=1
+                transaction.state.log.num.partitions=1
+                transaction.state.log.replication.factor=1
+                transaction.state.log.min.isr=1
+                """.formatted(
+                        brokerAddress, findFreePort(), directory.resolve("kafka")));
+        var formatter = new KafkaProcess(
+                "kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + brokerFile);
+        assertThat(formatter.start().waitFor()).isZero();
+        return new KafkaProcess("kafka.Kafka", brokerFile.toString());
+    }
+
+    static int findFreePort() {
+        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     Process start() throws IOException {
