@@ -212,6 +212,8 @@ test("explain lists the 100 likeliest and nearest rivals, and counts all", async
 
 test("a standing query resumes on another gateway with the changes that it missed", async (context) => {
   const { proxies, proxiedClient } = await connectThroughProxies(context, 2, { attemptTimeoutMs: 60_000 });
+  const [usedProxy, otherProxy] = proxies;
+  otherProxy.refusesConnections = true;
   await client.applyUpdates([createTruck("js-resume", "kept"), createTruck("js-resume", "removed")]);
   /** @type {number[][]} */
   const cuts = [];
@@ -223,9 +225,10 @@ test("a standing query resumes on another gateway with the changes that it misse
   });
   await waitForTrucks(query, "kept", "removed");
 
-  const usedProxy = proxies[proxies[0].connectionCount > 0 ? 0 : 1];
+  states.length = 0;
   usedProxy.delayMs = 1000;
   await client.applyUpdates([{ truck_id: "js-resume/removed", remove: true }, createTruck("js-resume", "added")]);
+  otherProxy.refusesConnections = false;
   usedProxy.close();
 
   await waitUntil(() => states.includes("disconnected"));

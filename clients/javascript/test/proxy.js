@@ -8,6 +8,7 @@ export class Proxy {
   /** The target of new connections. */
   gatewayUrl = "";
   delayMs = 0;
+  refusesConnections = false;
   #server = createServer();
   /** @type {Set<{client: Socket, losesResponse: boolean}>} */
   #connections = new Set();
@@ -18,16 +19,16 @@ export class Proxy {
     const { protocol } = new URL(gatewayUrl);
     proxy.gatewayUrl = gatewayUrl;
     proxy.#server.on("connection", (client) => {
+      if (proxy.refusesConnections) {
+        client.destroy();
+        return;
+      }
       const { hostname, port } = new URL(proxy.gatewayUrl);
       proxy.#forwardBytes(client, connect(Number(port), hostname));
     });
     await once(proxy.#server.listen(0, "127.0.0.1"), "listening");
     proxy.url = `${protocol}//127.0.0.1:${/** @type {AddressInfo} */ (proxy.#server.address()).port}`;
     return proxy;
-  }
-
-  get connectionCount() {
-    return this.#connections.size;
   }
 
   /** Each open connection breaks when the gateway next responds on it. */

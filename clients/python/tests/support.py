@@ -44,6 +44,7 @@ class Proxy:
     def __init__(self, gateway_url: str) -> None:
         self.url = ""
         self.delay_seconds = 0.0
+        self.refuses_connections = False
         self.clients: set[asyncio.StreamWriter] = set()
         self._gateway = urlsplit(gateway_url)
         self._lossy_clients: set[asyncio.StreamWriter] = set()
@@ -62,6 +63,9 @@ class Proxy:
             client.transport.abort()
 
     async def _serve_client(self, requests: asyncio.StreamReader, client: asyncio.StreamWriter) -> None:
+        if self.refuses_connections:
+            client.transport.abort()
+            return
         responses, gateway = await asyncio.open_connection(self._gateway.hostname, self._gateway.port)
         delayed: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue()
         loop = asyncio.get_running_loop()

@@ -220,19 +220,20 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             await wait_for_state(query, "ended")
 
     async def test_standing_query_resumes_on_another_gateway_with_the_changes_that_it_missed(self) -> None:
-        proxies, client = await self.connect_through_proxies(2)
+        [used_proxy, other_proxy], client = await self.connect_through_proxies(2)
+        other_proxy.refuses_connections = True
         await self.client.apply_updates([create_truck("py-resume", "kept"), create_truck("py-resume", "removed")])
         query = client.subscribe(create_query("py-resume"))
         await wait_for_trucks(query, "kept", "removed")
         changes = query.follow_changes()
         self.assertEqual(len((await anext(changes)).upserts), 2)
 
-        [used_proxy] = [proxy for proxy in proxies if proxy.clients]
         used_proxy.delay_seconds = TIMEOUT_SECONDS
         await self.client.apply_updates(
             [{"truck_id": "py-resume/removed", "remove": True}, create_truck("py-resume", "added")]
         )
         previous_cut = query.cut
+        other_proxy.refuses_connections = False
         used_proxy.close()
 
         await wait_for_state(query, "disconnected")
