@@ -52,12 +52,12 @@ public record TickSchedule(
 
     public static final TickSchedule SHORT = new TickSchedule(
             Tick.ofMillis(25, 0),
-            Tick.ofMillis(25, 11),
+            Tick.ofMillis(25, 5),
             Tick.ofMillis(50, 30),
             null,
             Tick.ofMillis(100, 0),
             Tick.ofMillis(250, 0),
-            Duration.ofMillis(2),
+            Duration.ofNanos(500_000),
             Duration.ZERO,
             1);
 
