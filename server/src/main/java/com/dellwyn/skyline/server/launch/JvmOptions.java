@@ -32,7 +32,7 @@ public final class JvmOptions {
     /** Little survives a collection, so a larger young generation would only add resident memory. */
     private static final long MAX_YOUNG_MB = 384;
 
-    private static final long INITIAL_HEAP_MB = 1024;
+    private static final long MIN_ELASTIC_HEAP_MB = 1024;
     private static final long MAX_HEAP_MB = 24 * 1024;
 
     /**
@@ -49,8 +49,8 @@ public final class JvmOptions {
             "-XX:+UseCompactObjectHeaders");
 
     /**
-     * The heap grows only when it must, and shrinks at the collections that the node's heap trimmer starts. Small regions
-     * waste less at the ends of large arrays. See journal/memory.md.
+     * The node's heap trimmer starts the concurrent collections and resizes the heap. Small regions waste less at the ends of
+     * large arrays. See journal/memory.md.
      */
     private static final List<String> ELASTIC_HEAP_FLAGS = List.of(
             "-XX:+ExplicitGCInvokesConcurrent",
@@ -154,9 +154,11 @@ public final class JvmOptions {
     private static List<String> createHeapFlags(long heapMb, List<String> extraFlags) {
         long youngMb = Math.min(MAX_YOUNG_MB, heapMb / 4);
         List<String> flags = new ArrayList<>(
-                List.of("-Xms" + Math.min(heapMb, INITIAL_HEAP_MB) + "m", "-XX:MaxNewSize=" + youngMb + "m"));
-        if (heapMb > INITIAL_HEAP_MB && extraFlags.stream().noneMatch(HEAP_SIZING_FLAG.asPredicate())) {
+                List.of("-Xms" + Math.min(heapMb, MIN_ELASTIC_HEAP_MB) + "m", "-XX:MaxNewSize=" + youngMb + "m"));
+        if (heapMb > MIN_ELASTIC_HEAP_MB && extraFlags.stream().noneMatch(HEAP_SIZING_FLAG.asPredicate())) {
             flags.addAll(ELASTIC_HEAP_FLAGS);
+            // This follows -Xms, which then sets only the minimum.
+            flags.add("-XX:InitialHeapSize=" + heapMb + "m");
             flags.add("-XX:NewSize=" + youngMb + "m");
         }
         return flags;

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
@@ -10,22 +11,32 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.UnaryOperator;
 
 /**
- * Starts G1's concurrent collections, and returns free heap to the operating system once a burst of allocation, such as
- * the loading of zones, is over. G1's own trigger is a share of the current heap, so in a heap with little free space it
- * would mark without pause. See journal/memory.md. Not thread-safe.
+ * Starts G1's concurrent collections, and resizes the heap. G1's own trigger is a share of the current heap, so in a heap with
+ * little free space it would mark without pause.
+ *
+ * <p>While the live data grows, the heap is far larger than it. The untouched part takes no memory, whereas a full heap grows
+ * inside the pauses, where one thread at a time takes the page faults. Once the live data is steady under load, the heap shrinks
+ * to return the pages of its peak. See journal/memory.md. Not thread-safe.
  */
 final class HeapTrimmer {
     enum Action {
         NONE,
         COLLECT,
-        SHRINK
+        SHRINK,
+        EXPAND
     }
 
-    private static final Duration INTERVAL = Duration.ofSeconds(2);
+    private static final Duration INTERVAL = Duration.ofMillis(500);
     private static final long MIN_GROWTH_BYTES = 128 << 20;
 
-    /** Returned pages are slow to touch again, so the heap shrinks only after this many samples without growth. */
-    private static final int QUIET_SAMPLE_COUNT = 5;
+    /** Returned pages are slow to touch again, so the heap shrinks only after this many young collections without growth. */
+    private static final int STEADY_COLLECTION_COUNT = 30;
+
+    /** An idle node may be waiting for its load, which needs more memory. It shrinks after this many samples without growth. */
+    private static final int IDLE_SAMPLE_COUNT = 600;
+
+    /** The free share of the heap after an expansion. */
+    private static final int EXPANDED_FREE_PERCENT = 50;
 
     /** The free share of the heap after it has shrunk, which includes the young generation. */
     private static final int FREE_PERCENT = 11;
@@ -39,6 +50,7 @@ final class HeapTrimmer {
     /** The JVM applies a percentage to all that is in use, so a higher one would multiply the young objects of a small heap. */
     private static final int MAX_FREE_PERCENT = 33;
 
+    private static final long EXPANDED = Long.MAX_VALUE;
     private static final int NO_SHRINK_PERCENT = 100;
     private static final String FREE_PERCENT_FLAG = "MaxHeapFreeRatio";
     private static final String MIN_FREE_PERCENT_FLAG = "MinHeapFreeRatio";
@@ -47,15 +59,21 @@ final class HeapTrimmer {
     private final long maxOldByteCount;
 
     private long minOldByteCount;
-    private long lastHeapByteCount;
-    private int quietSampleCount;
 
-    /** The size of the old generation at the last shrinking, or the maximum if the heap has grown since. */
-    private long shrunkOldByteCount;
+    /** The size of the old generation at its last growth or at the last shrinking. */
+    private long peakOldByteCount;
 
-    HeapTrimmer(long heapByteCount, long maxHeapByteCount) {
+    private long collectionCountAtPeak;
+    private int sampleCountSincePeak;
+
+    /** The smallest size of the heap since the last shrinking. */
+    private long shrunkHeapByteCount;
+
+    /** The size of the old generation at the last shrinking, or {@code EXPANDED}. */
+    private long shrunkOldByteCount = EXPANDED;
+
+    HeapTrimmer(long maxHeapByteCount) {
         maxOldByteCount = maxHeapByteCount * 3 / 4;
-        lastHeapByteCount = heapByteCount;
     }
 
     /**
@@ -73,12 +91,15 @@ final class HeapTrimmer {
         boolean isSupported = supportsFlags(name -> flags.getVMOption(name).getValue());
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
             if (isSupported && pool.getName().equals("G1 Old Gen")) {
-                HeapTrimmer trimmer = new HeapTrimmer(
-                        Runtime.getRuntime().totalMemory(), Runtime.getRuntime().maxMemory());
+                HeapTrimmer trimmer = new HeapTrimmer(Runtime.getRuntime().maxMemory());
+                GarbageCollectorMXBean youngCollector = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .filter(collector -> collector.getName().equals("G1 Young Generation"))
+                        .findFirst()
+                        .orElseThrow();
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().name("heap-trimmer").daemon().factory());
                 resources.addResource(timer::shutdownNow);
-                TaskGuard.repeatTask(timer, INTERVAL, () -> trimmer.trimHeap(pool, flags));
+                TaskGuard.repeatTask(timer, INTERVAL, () -> trimmer.trimHeap(pool, youngCollector, flags));
             }
         }
     }
@@ -88,15 +109,28 @@ final class HeapTrimmer {
         return (int) Math.min(MAX_FREE_PERCENT, 100 * MIN_FREE_BYTES / (oldByteCount + MIN_FREE_BYTES));
     }
 
-    /** Takes one sample of the sizes of the old generation and of the heap. */
-    Action selectAction(long oldByteCount, long heapByteCount) {
-        boolean hasGrown = heapByteCount - lastHeapByteCount >= MIN_GROWTH_BYTES;
-        lastHeapByteCount = hasGrown ? heapByteCount : Math.min(lastHeapByteCount, heapByteCount);
-        quietSampleCount = hasGrown ? 0 : quietSampleCount + 1;
-        shrunkOldByteCount = hasGrown ? Long.MAX_VALUE : shrunkOldByteCount;
+    /** Takes one sample of the sizes of the old generation and of the heap, and of the number of young collections so far. */
+    Action selectAction(long oldByteCount, long heapByteCount, long collectionCount) {
+        sampleCountSincePeak++;
+        if (oldByteCount - peakOldByteCount >= 2 * MIN_GROWTH_BYTES) {
+            recordPeak(oldByteCount, collectionCount);
+        }
         minOldByteCount = Math.min(minOldByteCount, oldByteCount);
-        if (quietSampleCount >= QUIET_SAMPLE_COUNT && shrunkOldByteCount - oldByteCount >= 2 * MIN_GROWTH_BYTES) {
+        shrunkHeapByteCount = Math.min(shrunkHeapByteCount, heapByteCount);
+        if (shrunkOldByteCount != EXPANDED
+                && heapByteCount - shrunkHeapByteCount >= MIN_GROWTH_BYTES
+                && oldByteCount - shrunkOldByteCount >= 3 * MIN_GROWTH_BYTES) {
+            recordPeak(oldByteCount, collectionCount);
+            shrunkOldByteCount = EXPANDED;
+            minOldByteCount = oldByteCount;
+            return Action.EXPAND;
+        }
+        boolean isSteady = collectionCount - collectionCountAtPeak >= STEADY_COLLECTION_COUNT
+                || sampleCountSincePeak >= IDLE_SAMPLE_COUNT;
+        if (isSteady && shrunkOldByteCount - oldByteCount >= 3 * MIN_GROWTH_BYTES) {
+            recordPeak(oldByteCount, collectionCount);
             shrunkOldByteCount = oldByteCount;
+            shrunkHeapByteCount = heapByteCount;
             minOldByteCount = oldByteCount;
             return Action.SHRINK;
         }
@@ -109,11 +143,19 @@ final class HeapTrimmer {
         return Action.NONE;
     }
 
-    private void trimHeap(MemoryPoolMXBean oldGeneration, HotSpotDiagnosticMXBean flags) {
-        Action action = selectAction(
-                oldGeneration.getUsage().getUsed(), Runtime.getRuntime().totalMemory());
+    private void recordPeak(long oldByteCount, long collectionCount) {
+        peakOldByteCount = oldByteCount;
+        collectionCountAtPeak = collectionCount;
+        sampleCountSincePeak = 0;
+    }
+
+    private void trimHeap(
+            MemoryPoolMXBean oldGeneration, GarbageCollectorMXBean youngCollector, HotSpotDiagnosticMXBean flags) {
+        long oldByteCount = oldGeneration.getUsage().getUsed();
+        Action action =
+                selectAction(oldByteCount, Runtime.getRuntime().totalMemory(), youngCollector.getCollectionCount());
         if (action != Action.NONE) {
-            int minFreePercent = computeMinFreePercent(oldGeneration.getUsage().getUsed());
+            int minFreePercent = action == Action.EXPAND ? EXPANDED_FREE_PERCENT : computeMinFreePercent(oldByteCount);
             int maxFreePercent = action == Action.SHRINK ? Math.max(FREE_PERCENT, minFreePercent) : NO_SHRINK_PERCENT;
             String defaultMinFreePercent =
                     flags.getVMOption(MIN_FREE_PERCENT_FLAG).getValue();

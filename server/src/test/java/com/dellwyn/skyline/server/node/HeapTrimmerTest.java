@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.node;
 
 import static com.dellwyn.skyline.server.node.HeapTrimmer.Action.COLLECT;
+import static com.dellwyn.skyline.server.node.HeapTrimmer.Action.EXPAND;
 import static com.dellwyn.skyline.server.node.HeapTrimmer.Action.NONE;
 import static com.dellwyn.skyline.server.node.HeapTrimmer.Action.SHRINK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,32 +14,58 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HeapTrimmerTest {
-    private final HeapTrimmer trimmer = new HeapTrimmer(1024L << 20, 9216L << 20);
+    private static final long MAX_HEAP_MB = 9216;
+
+    private final HeapTrimmer trimmer = new HeapTrimmer(MAX_HEAP_MB << 20);
+    private long collectionCount;
+    private int collectionsPerSample = 10;
 
     @Test
-    void collectsAfterEach128MbOfPromotionAndKeepsTheInitialHeap() {
-        assertThat(selectActions(1024, 100, 130, 60, 150, 190, 200, 200))
+    void collectsAfterEach128MbOfPromotion() {
+        collectionsPerSample = 1;
+
+        assertThat(selectActions(MAX_HEAP_MB, 100, 130, 60, 150, 190, 200, 200))
                 .containsExactly(NONE, COLLECT, NONE, NONE, COLLECT, NONE, NONE);
     }
 
     @Test
-    void shrinksOnlyOnceTheHeapHasStoppedGrowing() {
-        assertThat(selectActions(5000, 4500, 4000, 4000)).containsExactly(COLLECT, NONE, NONE);
-        assertThat(selectActions(7000, 6500, 4000, 4000, 4000, 4000, 4000))
-                .containsExactly(COLLECT, NONE, NONE, NONE, NONE, SHRINK);
+    void shrinksOnlyOnceTheOldGenerationHasStoppedGrowing() {
+        assertThat(selectActions(MAX_HEAP_MB, 4500, 4000, 4000)).containsExactly(COLLECT, NONE, NONE);
+        assertThat(selectActions(MAX_HEAP_MB, 6500, 4000, 4000, 4000)).containsExactly(COLLECT, NONE, NONE, SHRINK);
         assertThat(selectActions(4500, 3900, 3900, 3900, 3900, 3900, 3900)).containsOnly(NONE);
     }
 
     @Test
-    void shrinksAgainWhenZonesAreDropped() {
-        selectActions(7000, 4000, 4000, 4000, 4000, 4000, 4000);
+    void keepsTheHeapOfAnIdleNodeFor600Samples() {
+        collectionsPerSample = 0;
 
-        assertThat(selectActions(4500, 4000, 3000, 3000)).containsExactly(NONE, SHRINK, NONE);
+        assertThat(selectActions(
+                        MAX_HEAP_MB, LongStream.generate(() -> 4000).limit(700).toArray()))
+                .containsOnlyOnce(SHRINK)
+                .element(600)
+                .isEqualTo(SHRINK);
+    }
+
+    @Test
+    void shrinksAgainWhenZonesAreDropped() {
+        shrinkHeap();
+
+        assertThat(selectActions(4500, 4000, 3000, 3000, 3000)).containsExactly(NONE, NONE, SHRINK, NONE);
+    }
+
+    @Test
+    void expandsOnceWhenTheLiveDataOutgrowsAShrunkHeap() {
+        shrinkHeap();
+
+        assertThat(selectActions(4500, 4000)).containsExactly(NONE);
+        assertThat(selectActions(4700, 4200, 4000)).containsExactly(COLLECT, NONE);
+        assertThat(selectActions(4900, 4400)).containsExactly(EXPAND);
+        assertThat(selectActions(8800, 4900, 4900, 4900, 4900)).containsExactly(COLLECT, NONE, NONE, SHRINK);
     }
 
     @Test
     void collectsEarlierNearTheMaximum() {
-        assertThat(selectActions(9216, 6800, 6810, 6830)).containsExactly(COLLECT, NONE, COLLECT);
+        assertThat(selectActions(MAX_HEAP_MB, 6800, 6810, 6830)).containsExactly(COLLECT, NONE, COLLECT);
     }
 
     @ParameterizedTest
@@ -65,9 +92,14 @@ class HeapTrimmerTest {
         assertThat(HeapTrimmer.supportsFlags(flags::get)).isEqualTo(expected);
     }
 
+    private void shrinkHeap() {
+        assertThat(selectActions(MAX_HEAP_MB, 4000, 4000, 4000, 4000)).endsWith(SHRINK);
+    }
+
     private List<HeapTrimmer.Action> selectActions(long heapMb, long... oldSizesMb) {
         return LongStream.of(oldSizesMb)
-                .mapToObj(oldMb -> trimmer.selectAction(oldMb << 20, heapMb << 20))
+                .mapToObj(oldMb ->
+                        trimmer.selectAction(oldMb << 20, heapMb << 20, collectionCount += collectionsPerSample))
                 .toList();
     }
 }
