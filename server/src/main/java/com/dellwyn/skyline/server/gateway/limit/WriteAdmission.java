@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteAdmission {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
-    private static final Duration SURGE_TARGET = Duration.ofMillis(950);
+    private static final Duration SURGE_TARGET = Duration.ofMillis(900);
     private static final Duration STEADY_TARGET = Duration.ofMillis(1_250);
 
     // At the start of an overload, the estimated rate is still that of the time before.

@@ -85,6 +85,7 @@ final class WriteWindow {
 
     /** Ends the interval of the changes since the last call, which were acknowledged until {@code lastChangeNs}. */
     void onPoll(ClusterBacklog backlog, long lastChangeNs, boolean hasQueue, long nowNs) {
+        long previousCount = sumLimited(unappliedCounts);
         limitedPartitions.clear();
         backlog.overloadedPartitions().forEach(limitedPartitions::set);
         if (Arrays.stream(newCounts).anyMatch(count -> count > 0)) {
@@ -96,16 +97,22 @@ final class WriteWindow {
                 .mapToLong(entry -> entry.getValue())
                 .max()
                 .orElse(0);
+        // The peak includes the rate that newly limited partitions had before.
+        peakRate += 1e9
+                * Math.max(0, sumLimited(unappliedCounts) - previousCount)
+                / (Math.max(ageNs, UNREPORTED_AGE_NS) + UNMEASURED_DELAY_NS);
         boolean hasBacklog = removeApplied(ageNs, nowNs) > UNREPORTED_AGE_NS + 2 * UNMEASURED_DELAY_NS || ageNs > 0;
         lastBacklogNs = hasBacklog ? nowNs : lastBacklogNs;
-        if (hasBacklog || !hasQueue) {
-            long updateCount = sumLimited(lastApplied.unappliedCounts()) + lastApplied.inFlightCount();
-            rate = Math.max(MIN_RATE, updateCount * 1e9 / lastDelayNs);
-        } else if (nowNs - lastBacklogNs > UNREPORTED_AGE_NS + UNMEASURED_DELAY_NS) {
+        double measuredRate =
+                1e9 * (sumLimited(lastApplied.unappliedCounts()) + lastApplied.inFlightCount()) / lastDelayNs;
+        rate = Math.max(hasBacklog || !hasQueue ? MIN_RATE : rate, measuredRate);
+        if (hasQueue && nowNs - lastBacklogNs > UNREPORTED_AGE_NS + UNMEASURED_DELAY_NS) {
             rate *= Math.pow(2, (double) (nowNs - lastPollNs) / DOUBLING_TIME_NS);
         }
         peakRate *= Math.exp((double) (lastPollNs - nowNs) / PEAK_TIME_CONSTANT_NS);
-        if (ageNs == 0) {
+        if (limitedPartitions.isEmpty()) {
+            peakRate = 0;
+        } else if (ageNs == 0) {
             rate = Math.max(rate, peakRate);
             peakRate = rate;
         }

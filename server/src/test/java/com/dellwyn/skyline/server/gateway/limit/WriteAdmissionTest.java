@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -170,6 +171,20 @@ final class WriteAdmissionTest {
         runLoad(40);
         assertThat(maxLagMs).isLessThan(PROMISED_LAG_MS);
         assertThat(steadyWriter.admittedCount).isGreaterThan(20L * capacity * (2_000 - stallMs) / 1_000 * 80 / 100);
+    }
+
+    /** Without admission, the stall alone delays updates by 1.5 times its duration. */
+    @ParameterizedTest
+    @CsvSource({"400, 0", "700, 0", "1000, 0", "400, 60", "700, 60", "1000, 60"})
+    void writersWaitNoLongerThanASingleStallDelaysAnswers(int stallMs, int idleDurationS) {
+        steadyWriter.rate = 0;
+        runLoad(idleDurationS);
+        steadyWriter.rate = STEADY_RATE;
+        nextStall = Duration.ofMillis(stallMs);
+
+        runLoad(10);
+
+        assertThat(steadyWriter.maxWaitMs).isLessThan(stallMs * 3L / 2);
     }
 
     @Test
