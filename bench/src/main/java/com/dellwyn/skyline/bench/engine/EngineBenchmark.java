@@ -140,11 +140,6 @@ public final class EngineBenchmark {
             description = "The next leaders of --leader-changes keep their certificates during each interval.")
     boolean hasWarmFollowers;
 
-    @Option(
-            names = "--standbys",
-            description = "After each interval, the number of zones whose passive and active standbys are compared.")
-    int standbyCount;
-
     @Mixin
     QueryShape shape = new QueryShape();
 
@@ -204,7 +199,6 @@ public final class EngineBenchmark {
         requireRange("--closed-loop-seconds", closedLoopSeconds, 0, 3_600);
         requireRange("--pause-ms", pauseMs, 0, 60_000);
         requireRange("--leader-changes", leaderChangeCount, 0, partitionCount);
-        requireRange("--standbys", standbyCount, 0, zoneCount);
         requireRange("--samples", sampleCount, 1, 200);
         Arrays.stream(intervalSeconds).forEach(seconds -> requireRange("--intervals", seconds, 1, 3_600));
         Workload workload = new Workload(kind, scale, seed, variants, hotspotSize, portPickupCount, 0, 1);
@@ -265,9 +259,7 @@ public final class EngineBenchmark {
         SteadyRun run = new SteadyRun(workload, createSettings(), shape);
         for (int seconds : intervalSeconds) {
             run.startWarmFollowers(hasWarmFollowers ? leaderChangeCount : 0);
-            List<StandbyRun> standbys = run.startStandbys(standbyCount);
             printResult(run.runTicks(seconds * 1000 / zoneTickMs));
-            standbys.forEach(standby -> printResult(standby.measureStandbys(zoneTickMs)));
             if (leaderChangeCount > 0) {
                 printResult(run.replaceLeaders(leaderChangeCount));
             }

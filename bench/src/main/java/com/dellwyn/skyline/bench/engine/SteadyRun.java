@@ -153,22 +153,6 @@ final class SteadyRun {
                 leaderTimer.drainSeconds(), zoneTimer.drainSeconds(), cluster.countSnapshotBytes() - firstByteCount);
     }
 
-    /** Starts to record the logs of {@code count} zones, at even intervals of their indices. */
-    List<StandbyRun> startStandbys(int count) {
-        List<Zone> zones = cluster.getZones();
-        return IntStream.range(0, count)
-                .map(index -> (2 * index + 1) * zones.size() / (2 * count))
-                .mapToObj(index -> new StandbyRun(
-                        cluster,
-                        index,
-                        queries.stream()
-                                .map(StandingQuery::getParameters)
-                                .filter(query ->
-                                        cluster.findZone(query.pickup()).equals(zones.get(index)))
-                                .toList()))
-                .toList();
-    }
-
     void disableEvents() {
         cluster.getZones().forEach(Zone::disableEvents);
     }

@@ -4,7 +4,7 @@ import com.dellwyn.skyline.bench.oracle.Oracle;
 import com.dellwyn.skyline.bench.workload.RandomWindows;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
-import com.dellwyn.skyline.engine.assembly.ZoneTable;
+import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Zone;
@@ -17,6 +17,9 @@ import java.util.SplittableRandom;
 final class SimulatedZone {
     private static final int MAX_QUERY_COUNT = 14;
 
+    /** The mean number of cuts between two moves of the filters' reference. A real zone moves it only as it grows. */
+    private static final int REFERENCE_MOVE_INTERVAL = 16;
+
     final Tile tile;
     final String equipment;
     final Zone engine;
@@ -25,9 +28,6 @@ final class SimulatedZone {
     private final RandomWindows windows;
     private final SimulatedLogs logs;
     private final List<SimulatedQuery> queries = new ArrayList<>();
-
-    /** A checkpoint or the first entry, and the entries after it. */
-    private final List<ZoneLogEntry> zoneLog = new ArrayList<>();
 
     private long[] cut;
     private Oracle oracle = new Oracle();
@@ -58,31 +58,13 @@ final class SimulatedZone {
         cut = new long[logs.getPartitionCount()];
     }
 
-    /** Returns a zone, for this tile or its lower half, that has replayed a prefix of this one's log. */
+    /** Returns a zone, for this tile or its lower half, that loads from the partitions. */
     SimulatedZone createSuccessor(Upstream upstream) {
         double maxU = random.nextBoolean() || tile.maxU() - tile.minU() < 1e-7
                 ? tile.maxU()
                 : (tile.minU() + tile.maxU()) / 2;
         Tile part = new Tile(tile.face(), tile.minU(), maxU, tile.minV(), tile.maxV());
-        SimulatedZone successor = new SimulatedZone(random, scenario, windows, logs, upstream, part, equipment);
-        List<ZoneLogEntry> entries = zoneLog.subList(0, Math.max(0, zoneLog.size() - random.nextInt(3)));
-        int tableEntryCount = Math.min(entries.size(), random.nextInt(1, 4));
-        if (tableEntryCount > 0) {
-            ZoneTable standby = new ZoneTable(0);
-            entries.subList(0, tableEntryCount).forEach(standby::applyEntry);
-            ZoneTable table = standby.copyTable();
-            successor.engine.getAssembler().restoreTable(table);
-            successor.engine.applyTable(table);
-            successor.verifyEntry(table.createCheckpoint());
-        }
-        for (ZoneLogEntry entry : entries.subList(tableEntryCount, entries.size())) {
-            successor.engine.replayEntry(entry);
-            successor.verifyEntry(entry);
-            if (random.nextInt(4) == 0) {
-                successor.engine.getAssembler().startStreams();
-            }
-        }
-        return successor;
+        return new SimulatedZone(random, scenario, windows, logs, upstream, part, equipment);
     }
 
     int getVerifiedCount() {
@@ -99,23 +81,17 @@ final class SimulatedZone {
     }
 
     void advanceCut() {
-        if (random.nextInt(8) == 0) {
-            engine.getAssembler().startStreams();
+        if (random.nextInt(REFERENCE_MOVE_INTERVAL) == 0) {
+            engine.getAssembler().moveReference(new Area(tile).getCorner(random.nextInt(Area.CORNER_COUNT)));
         }
         ZoneLogEntry entry = engine.getAssembler().assembleCut();
         if (entry != null) {
             engine.applyEntry(entry);
             verifyEntry(entry);
         }
-        ZoneLogEntry checkpoint = random.nextInt(8) == 0 ? engine.getAssembler().createCheckpoint() : null;
-        if (checkpoint != null) {
-            zoneLog.clear();
-            zoneLog.add(checkpoint);
-        }
     }
 
     private void verifyEntry(ZoneLogEntry entry) {
-        zoneLog.add(entry);
         long[] newCut = entry.cut();
         for (int partition = 0; partition < cut.length; partition++) {
             if (newCut[partition] < cut[partition]) {

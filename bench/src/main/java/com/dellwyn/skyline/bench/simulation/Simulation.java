@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 
 /**
  * Drives the engines of partitions and zones through a seeded order of updates, handoffs, deliveries, leader changes,
- * broken streams, zone replacements and takeovers. Invariants: every answer is exact at its cut, cuts never decrease, and once
+ * broken streams, and zones that are replaced or move. Invariants: every answer is exact at its cut, cuts never decrease, and once
  * the updates stop every zone reaches the end of every log.
  */
 public final class Simulation implements Upstream {
@@ -148,7 +148,7 @@ public final class Simulation implements Upstream {
         } else if (choice < 150) {
             pick(links).deliverMessages(random.nextInt(4), random.nextInt(3));
         } else if (choice == 150) {
-            takeOverZone(pick(zones));
+            moveZone(pick(zones));
         } else if (choice < 172) {
             pick(zones).advanceCut();
         } else if (choice < 188) {
@@ -198,7 +198,7 @@ public final class Simulation implements Upstream {
         addZone(new SimulatedZone(random, scenario, windows, logs, this));
     }
 
-    private void takeOverZone(SimulatedZone zone) {
+    private void moveZone(SimulatedZone zone) {
         stopZone(zone);
         addZone(zone.createSuccessor(this));
     }

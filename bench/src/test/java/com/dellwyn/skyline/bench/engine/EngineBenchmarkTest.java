@@ -43,17 +43,13 @@ final class EngineBenchmarkTest {
     }
 
     @Test
-    void warmFollowersLeadExactlyAndAnActiveStandbyIsLargerThanAPassiveOne() {
+    void warmFollowersLeadExactly() {
         SteadyRun run = new SteadyRun(WORKLOAD, new SteadyRun.Settings(4, 2, 3, 50, 100, 2_000));
         run.startWarmFollowers(2);
-        StandbyRun standby = run.startStandbys(1).getFirst();
         run.runTicks(10);
 
-        StandbyRun.Result standbys = standby.measureStandbys(100);
         run.replaceLeaders(2);
 
-        assertThat(standbys.queryCount()).isPositive();
-        assertThat(standbys.passiveBytes()).isPositive().isLessThan(standbys.activeBytes());
         assertThat(run.runTicks(5).verifiedCount()).isPositive();
     }
 

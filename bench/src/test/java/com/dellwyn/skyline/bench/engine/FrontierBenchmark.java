@@ -151,8 +151,7 @@ final class FrontierBenchmark implements AnswerSink, Upstream {
     private double applyChanges() {
         int[] changedSlots =
                 changes.keySet().stream().mapToInt(Integer::intValue).toArray();
-        var entry = new ZoneLogEntry(
-                new long[1], changedSlots, changes.values().toArray(byte[][]::new), new long[changedSlots.length]);
+        var entry = new ZoneLogEntry(new long[1], changedSlots, changes.values().toArray(byte[][]::new));
         changes.clear();
         double startSeconds = getCpuSeconds();
         zone.applyEntry(entry);

@@ -56,11 +56,6 @@ final class BatchQueues {
         isMissing.set(0, partitionCount);
     }
 
-    /** Before any batch, sets the cut that later ones must not fall below. */
-    void restoreCut(long[] restoredCut) {
-        System.arraycopy(restoredCut, 0, cut, 0, cut.length);
-    }
-
     /** A new partition is empty at sequence 0, so cuts wait for it only once a batch depends on it. */
     void growPartitionCount(int partitionCount) {
         while (queues.size() < partitionCount) {
@@ -75,10 +70,6 @@ final class BatchQueues {
 
     boolean hasSnapshot(int partition) {
         return !isMissing.get(partition);
-    }
-
-    boolean hasBatchOfEveryPartition() {
-        return queues.stream().noneMatch(List::isEmpty);
     }
 
     /** Returns the length of the queued batches. */

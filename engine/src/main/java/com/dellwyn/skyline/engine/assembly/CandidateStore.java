@@ -48,7 +48,7 @@ final class CandidateStore {
     private final IntArrayList idHashes = new IntArrayList();
     private final LongArrayList digests = new LongArrayList();
     private final LongArrayList origins = new LongArrayList();
-    private final LongArrayList publishedOrigins = new LongArrayList();
+    private final BitSet isPublished = new BitSet();
     private final Prefetcher prefetcher = new Prefetcher();
     private final BitSet isChanged = new BitSet();
 
@@ -70,10 +70,6 @@ final class CandidateStore {
         return (long) partition << 32 | partitionSlot;
     }
 
-    static int getPartition(long origin) {
-        return (int) (origin >> 32);
-    }
-
     int getSlotLimit() {
         return origins.size();
     }
@@ -90,10 +86,6 @@ final class CandidateStore {
     /** Returns the slots that hold a truck. */
     IntStream streamSlots() {
         return IntStream.range(0, origins.size()).filter(slot -> origins.getLong(slot) != NO_ORIGIN);
-    }
-
-    long getOrigin(int slot) {
-        return origins.getLong(slot);
     }
 
     /** Returns the truck in {@code slot}. The result may be {@code buffer}. */
@@ -128,7 +120,6 @@ final class CandidateStore {
     void prefetchSlots(IntArrayList slots) {
         publishedTrucks.prefetch(prefetcher, slots, 0, TruckRecord.ID_OFFSET + 1);
         prefetcher.prefetchRows(origins.elements(), 1, slots, 0);
-        prefetcher.prefetchRows(publishedOrigins.elements(), 1, slots, 0);
         prefetcher.prefetchRows(digests.elements(), 1, slots, 0);
     }
 
@@ -174,7 +165,6 @@ final class CandidateStore {
     ZoneLogEntry drainChanges(long[] cut) {
         int[] slots = new int[changedTrucks.size()];
         byte[] @Nullable [] trucks = new byte[slots.length][];
-        long[] changedOrigins = new long[slots.length];
         int count = 0;
         for (var iterator = changedTrucks.int2ObjectEntrySet().fastIterator(); iterator.hasNext(); ) {
             var change = iterator.next();
@@ -185,55 +175,16 @@ final class CandidateStore {
                 slotsById.remove(slot + 1);
                 freeSlots.add(slot);
             }
-            if (publishedOrigins.set(slot, origin) != NO_ORIGIN || origin != NO_ORIGIN) {
+            if (isPublished.get(slot) || origin != NO_ORIGIN) {
+                isPublished.set(slot, origin != NO_ORIGIN);
                 slots[count] = slot;
-                trucks[count] = origin == NO_ORIGIN ? null : change.getValue();
-                changedOrigins[count++] = origin;
+                trucks[count++] = origin == NO_ORIGIN ? null : change.getValue();
             }
         }
         changedBytes = 0;
         // A new map is young like its values, so the collector need not track its references.
         changedTrucks = new Int2ObjectLinkedOpenHashMap<>(Math.min(slots.length, MAX_RETAINED_COUNT));
-        return new ZoneLogEntry(
-                cut, Arrays.copyOf(slots, count), Arrays.copyOf(trucks, count), Arrays.copyOf(changedOrigins, count));
-    }
-
-    /** Returns the entry that sets the trucks of a range of slots at the published {@code cut}. */
-    ZoneLogEntry createCheckpoint(long[] cut, int firstSlot, int endSlot) {
-        return ZoneTable.copyRange(cut, publishedTrucks, publishedOrigins, firstSlot, endSlot);
-    }
-
-    /** Records a change of another zone's log. {@link #collectFreeSlots} must follow the last. */
-    void restoreSlot(int slot, byte @Nullable [] truck, long origin) {
-        while (origins.size() <= slot) {
-            appendSlot();
-        }
-        if (truck == null && origins.getLong(slot) != NO_ORIGIN) {
-            slotsById.remove(slot + 1);
-        } else if (truck != null && origins.getLong(slot) == NO_ORIGIN) {
-            indexSlot(slot, hashId(truck));
-        }
-        origins.set(slot, truck == null ? NO_ORIGIN : origin);
-        publishedOrigins.set(slot, origins.getLong(slot));
-        digests.set(slot, truck == null ? 0 : Inventory.computeDigest(truck));
-        listener.onTruckChanged(slot, truck);
-    }
-
-    boolean holdsTruck(int slot) {
-        return slot < origins.size() && origins.getLong(slot) != NO_ORIGIN;
-    }
-
-    /** Prepares for {@code truckCount} trucks. */
-    void reserveSlots(int truckCount) {
-        slotsById.ensureCapacity(truckCount);
-    }
-
-    void collectFreeSlots() {
-        for (int slot = origins.size() - 1; slot >= 0; slot--) {
-            if (!holdsTruck(slot)) {
-                freeSlots.add(slot);
-            }
-        }
+        return new ZoneLogEntry(cut, Arrays.copyOf(slots, count), Arrays.copyOf(trucks, count));
     }
 
     private void markChanged(int slot, byte[] truck) {
@@ -246,7 +197,6 @@ final class CandidateStore {
         idHashes.add(0);
         digests.add(0);
         origins.add(NO_ORIGIN);
-        publishedOrigins.add(NO_ORIGIN);
         return origins.size() - 1;
     }
 

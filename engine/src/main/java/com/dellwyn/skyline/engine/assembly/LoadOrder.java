@@ -30,10 +30,6 @@ final class LoadOrder {
         return isAdmitted.get(partition);
     }
 
-    void admitAll() {
-        isAdmitted.set(0, partitionCount);
-    }
-
     /** The new partitions are admitted at once. */
     void growPartitionCount(int newCount) {
         isAdmitted.set(partitionCount, newCount);

@@ -42,14 +42,6 @@ final class PartitionMirror implements SlotChanges.Visitor {
         return oldestGeneration;
     }
 
-    void restoreSlot(int slot, int zoneSlot) {
-        zoneSlots.put(slot, zoneSlot);
-    }
-
-    void forgetSlot(int slot) {
-        zoneSlots.remove(slot);
-    }
-
     /**
      * Returns the inventory for a stream that starts with the filters of {@code generation} or later ones. No batch of an
      * earlier stream may follow.

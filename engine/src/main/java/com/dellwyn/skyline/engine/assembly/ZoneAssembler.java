@@ -18,15 +18,13 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the candidate streams of all partitions into a zone's log: cuts that are causally closed, and in which every
+ * Turns the candidate streams of all partitions into cuts that are causally closed, and in which every
  * hidden truck has a witness. Not thread-safe.
  */
 public final class ZoneAssembler {
@@ -76,14 +74,14 @@ public final class ZoneAssembler {
     private int cutLength;
 
     private IntConsumer batchListener = _ -> {};
-    private boolean isRestoring;
+
     private boolean hasUncheckedBatches;
 
     private int epochStride = 1;
     private int referenceTruckCount;
     private long refetchCount;
 
-    /** The caller applies each entry, assembled or restored, to {@code publishedTrucks} before the next {@link #assembleCut}. */
+    /** The caller applies each entry to {@code publishedTrucks} before the next {@link #assembleCut}. */
     public ZoneAssembler(
             Area area, int partitionCount, Settings settings, TruckStore publishedTrucks, Upstream upstream) {
         this.area = area;
@@ -96,39 +94,6 @@ public final class ZoneAssembler {
         cutLength = partitionCount;
         mirrors = new PartitionMirror[partitionCount];
         Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store));
-    }
-
-    /**
-     * Starts from the {@code table} of another zone whose tile contains this one's. It must be the first call, and only
-     * reads the table. The next cut needs a new stream from every partition, because the other zone's filters are not known.
-     */
-    public void restoreTable(ZoneTable table) {
-        restoreCut(table.getCut());
-        TruckStore trucks = table.getTrucks();
-        int[] slots = IntStream.range(0, trucks.getSlotLimit())
-                .filter(trucks::contains)
-                .toArray();
-        // The reference comes first, so that each filter key is computed once.
-        referenceTruckCount = slots.length;
-        tryMoveReference(Arrays.stream(slots), trucks::readTruck);
-        store.reserveSlots(slots.length);
-        for (int slot : slots) {
-            restoreSlot(slot, trucks.readTruck(slot, buffer), table.getOrigin(slot));
-        }
-    }
-
-    /** Follows the log of that zone. It must precede the first batch. */
-    public void restoreEntry(ZoneLogEntry entry) {
-        restoreCut(entry.cut());
-        // An origin may pass from one slot to another.
-        for (int slot : entry.slots()) {
-            if (store.holdsTruck(slot)) {
-                mirrors[CandidateStore.getPartition(store.getOrigin(slot))].forgetSlot((int) store.getOrigin(slot));
-            }
-        }
-        for (int index = 0; index < entry.slots().length; index++) {
-            restoreSlot(entry.slots()[index], entry.trucks()[index], entry.origins()[index]);
-        }
     }
 
     /** {@code byteCountListener} gets the length of each snapshot, and of each other large batch, before it is decoded. */
@@ -180,17 +145,8 @@ public final class ZoneAssembler {
         }
     }
 
-    /** Returns whether a batch of every partition is queued. */
-    public boolean hasBatchOfEveryPartition() {
-        return queues.hasBatchOfEveryPartition();
-    }
-
     /** Applies the queued batches that form a closed cut, sends feedback, and returns the next entry if there is one. */
     public @Nullable ZoneLogEntry assembleCut() {
-        if (isRestoring && Arrays.stream(streams).anyMatch(Objects::nonNull)) {
-            isRestoring = false;
-            store.collectFreeSlots();
-        }
         hasUncheckedBatches |= queues.releaseBatches(epochStride, this::applyBatch);
         if (store.getTruckCount() > 2 * referenceTruckCount) {
             reviewReference();
@@ -210,23 +166,10 @@ public final class ZoneAssembler {
         return store.drainChanges(publishedCut);
     }
 
-    /**
-     * Updates and sends the filters, and answers the announcements, but applies no batch. Like restoring, it
-     * does not read the published trucks, so another thread may build the evaluator meanwhile.
-     */
-    public void startStreams() {
-        feedback.updateFilters();
-        sendFeedback();
-    }
-
-    /** Returns an entry that leads from no trucks to the last entry's, or null before the first. */
-    public @Nullable ZoneLogEntry createCheckpoint() {
-        return createCheckpoint(0, getSlotLimit());
-    }
-
-    /** The same for the slots in [{@code firstSlot}, {@code endSlot}). */
-    public @Nullable ZoneLogEntry createCheckpoint(int firstSlot, int endSlot) {
-        return publishedCut == null ? null : store.createCheckpoint(publishedCut, firstSlot, endSlot);
+    /** Measures the filters' distances against {@code reference}, and retracts all filters. Any reference gives the same answers. */
+    public void moveReference(Direction reference) {
+        feedback.replaceReference(reference);
+        store.streamSlots().forEach(slot -> feedback.putTruck(slot, store.readTruck(slot, buffer)));
     }
 
     /** Returns a number above every slot in use, which never decreases. */
@@ -289,53 +232,24 @@ public final class ZoneAssembler {
         return isSupported;
     }
 
-    private void restoreCut(long[] cut) {
-        if (Arrays.stream(streams).anyMatch(Objects::nonNull) || cut.length != streams.length) {
-            throw new IllegalStateException(
-                    "a zone of %d partitions cannot restore a cut of %d, or after its first stream"
-                            .formatted(streams.length, cut.length));
-        }
-        queues.restoreCut(cut);
-        loadOrder.admitAll();
-        publishedCut = cut;
-        isRestoring = true;
-    }
-
-    private void restoreSlot(int slot, byte @Nullable [] truck, long origin) {
-        store.restoreSlot(slot, truck, origin);
-        if (truck != null) {
-            mirrors[CandidateStore.getPartition(origin)].restoreSlot((int) origin, slot);
-        }
-    }
-
+    /** Moves the reference to the median of the trucks that are inside the zone, unless it is near that. */
     private void reviewReference() {
         referenceTruckCount = store.getTruckCount();
-        if (tryMoveReference(store.streamSlots(), store::readTruck)) {
-            store.streamSlots().forEach(slot -> feedback.putTruck(slot, store.readTruck(slot, buffer)));
-        }
-    }
-
-    /**
-     * Moves the reference of the filters' distances to the median of the trucks in {@code slots} that are inside the zone,
-     * unless it is near that. If it returns true, every candidate must be put again.
-     */
-    private boolean tryMoveReference(IntStream slots, BiFunction<Integer, byte[], byte[]> truckReader) {
         int step = referenceTruckCount / REFERENCE_SAMPLE_COUNT + 1;
-        List<Ball> sample = slots.filter(slot -> slot % step == 0)
-                .mapToObj(slot -> Candidate.getBall(truckReader.apply(slot, buffer)))
+        List<Ball> sample = store.streamSlots()
+                .filter(slot -> slot % step == 0)
+                .mapToObj(slot -> Candidate.getBall(store.readTruck(slot, buffer)))
                 .filter(ball -> area.measureDepth(ball.x(), ball.y(), ball.z()) >= 0)
                 .toList();
         if (sample.isEmpty()) {
-            return false;
+            return;
         }
         Direction median = Direction.normalize(
                 findMedian(sample, Ball::x), findMedian(sample, Ball::y), findMedian(sample, Ball::z));
         if (feedback.getReference().computeChord(median.x(), median.y(), median.z())
-                <= MIN_REFERENCE_SHIFT * area.getRadius()) {
-            return false;
+                > MIN_REFERENCE_SHIFT * area.getRadius()) {
+            moveReference(median);
         }
-        feedback.replaceReference(median);
-        return true;
     }
 
     private static double findMedian(List<Ball> balls, ToDoubleFunction<Ball> coordinate) {

@@ -73,17 +73,6 @@ public final class BlockStore<A> {
         }
     }
 
-    /** Replaces all blocks with copies of those in {@code source}, by one copy of its array. */
-    public void copyFrom(BlockStore<A> source) {
-        allocateArray(source.end, 8);
-        System.arraycopy(source.array, 0, array, 0, source.end);
-        blocks = source.blocks.clone();
-        end = source.end;
-        freeCount = source.freeCount;
-        freeOffsetsByClass.clear();
-        source.freeOffsetsByClass.forEach(offsets -> freeOffsetsByClass.add(offsets.clone()));
-    }
-
     /** Returns the number of elements in blocks. */
     public int getUsedCount() {
         return end - freeCount;

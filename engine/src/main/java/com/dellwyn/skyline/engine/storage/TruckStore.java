@@ -114,11 +114,6 @@ public final class TruckStore {
         }
     }
 
-    /** See {@link BlockStore#copyFrom}. */
-    public void copyFrom(TruckStore source) {
-        blocks.copyFrom(source.blocks);
-    }
-
     /** See {@link BlockStore#compactIfSparse}. */
     public void compactIfSparse() {
         blocks.compactIfSparse();

@@ -2,7 +2,6 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
-import com.dellwyn.skyline.engine.assembly.ZoneTable;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.dense.DenseWork;
@@ -51,7 +50,7 @@ public final class Zone {
 
     private long unpublishedBytes;
 
-    /** The entry or table that is being applied. */
+    /** The entry that is being applied. */
     private long entryBytes;
 
     /** What has been reserved since the last report. */
@@ -100,11 +99,6 @@ public final class Zone {
         });
     }
 
-    /** Returns what a zone needs to restore a copy of a table, until it builds the certificates. */
-    public static long estimateRestoreBytes(int truckCount, long tableBytes) {
-        return FIXED_BYTES + 2 * tableBytes + (ASSEMBLER_BYTES_PER_SLOT + NEW_SLOT_BYTES) * truckCount;
-    }
-
     /** Returns the assembler. Each entry that it assembles must go to {@link #applyEntry} before its next call. */
     public ZoneAssembler getAssembler() {
         return assembler;
@@ -134,26 +128,6 @@ public final class Zone {
         } else {
             evaluator.checkMemory(0);
         }
-    }
-
-    /** Makes the trucks of {@code table}, which it only reads, the first cut; see {@link ZoneAssembler#restoreTable}. */
-    public void applyTable(ZoneTable table) {
-        if (hasCut) {
-            throw new IllegalStateException("a zone cannot apply a table after its first cut");
-        }
-        entryBytes = table.countBytes();
-        // The store reserves its own array.
-        addReservation(estimateRestoreBytes(table.getTruckCount(), entryBytes) - entryBytes);
-        trucks.putAll(table.getTrucks());
-        obtainEvaluator().updateAnswers();
-        entryBytes = 0;
-        hasCut = true;
-    }
-
-    /** Applies an entry of another zone's log; see {@link ZoneAssembler#restoreEntry}. */
-    public void replayEntry(ZoneLogEntry entry) {
-        assembler.restoreEntry(entry);
-        applyEntry(entry);
     }
 
     /** Moves the answers to the cut of {@code entry}, and sends their changes to their sinks. */

@@ -55,17 +55,6 @@ final class ZoneTrucks {
         current.put(slot, truck);
     }
 
-    /** Puts all of {@code source}. There must be no truck yet. */
-    void putAll(TruckStore source) {
-        current.copyFrom(source);
-        for (int slot = 0; slot < current.getSlotLimit(); slot++) {
-            if (current.contains(slot)) {
-                isChanged.set(slot);
-                changedSlots.add(slot);
-            }
-        }
-    }
-
     /** Makes the current trucks the published ones. */
     void publishTrucks() {
         isChanged.clear();

@@ -135,23 +135,6 @@ class FeedbackTest implements Upstream {
         assertThat(snapshotByteCount).isEqualTo(Integer.BYTES + Short.BYTES + trucks.copyTruck(0).length);
     }
 
-    @Test
-    void restoredZoneGetsNoTruckAgain() {
-        ZoneLogEntry checkpoint = assembler.createCheckpoint();
-        trucks = new TruckStore();
-        assembler = createAssembler();
-        assembler.restoreEntry(checkpoint);
-        storeTrucks(checkpoint);
-        filters = FilterSet.EMPTY;
-        snapshotByteCount = 0;
-
-        startLeaders(1);
-
-        assertThat(runTicks(2)).isOne();
-        assertThat(snapshotByteCount).isZero();
-        assertThat(assembler.getCandidateCount()).isEqualTo(2 * CLASS_COUNT);
-    }
-
     @Override
     public void sendFilters(long subscription, byte[] difference) {
         filters = filters.applyDifference(difference);

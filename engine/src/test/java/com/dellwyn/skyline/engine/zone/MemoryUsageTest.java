@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
-import com.dellwyn.skyline.engine.assembly.ZoneTable;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,7 +54,8 @@ class MemoryUsageTest {
     @ValueSource(ints = {1, 32})
     void reportsTheBytesOfTrucks(int fixCount) {
         long emptyBytes = measureBytes();
-        putTrucks(20_000, slot -> createTruck(slot, drawCriteria(), random.nextInt(10_000_000), fixCount));
+        applyBatch(CandidateBatch.Kind.ANNOUNCEMENT, new PartitionSummary(20_000, 0).encode());
+        applyBatch(CandidateBatch.Kind.SNAPSHOT, encodeTrucks(20_000, fixCount));
 
         assertThat(recorder.usage.getTotalBytes()).isCloseTo(measureBytes() - emptyBytes, withinPercentage(15));
     }
@@ -100,26 +99,13 @@ class MemoryUsageTest {
     @Test
     void reservationsCoverThePeakUsageOfTheFirstCut() {
         int truckCount = 40_000;
-        byte[] snapshot = encodeTrucks(truckCount);
+        byte[] snapshot = encodeTrucks(truckCount, 1);
         applyBatch(CandidateBatch.Kind.ANNOUNCEMENT, new PartitionSummary(truckCount, 0).encode());
         applyBatch(CandidateBatch.Kind.SNAPSHOT, snapshot);
 
         assertThat(recorder.peakUsageBytes)
                 .as("peak usage of a first cut with %d trucks, against the highest reserved total", truckCount)
                 .isLessThanOrEqualTo(recorder.peakReservedTotalBytes);
-    }
-
-    @Test
-    void reservationsCoverThePeakUsageOfATable() {
-        ZoneTable table = new ZoneTable(0);
-        table.applyEntry(createEntry(20_000, this::createScatteredTruck));
-
-        zone.applyTable(table);
-
-        assertThat(recorder.peakUsageBytes).isLessThanOrEqualTo(recorder.peakReservedTotalBytes);
-        assertThat(Zone.estimateRestoreBytes(table.getTruckCount(), table.countBytes()))
-                .as("the reservation before the copy, which must refuse no zone that fits")
-                .isBetween(recorder.peakUsageBytes / 2, recorder.peakUsageBytes);
     }
 
     @Test
@@ -136,7 +122,7 @@ class MemoryUsageTest {
     void batchesThatWaitForACutAreReported() {
         putTrucks(1, this::createScatteredTruck);
         long initialBytes = recorder.usage.getTotalBytes();
-        byte[] changes = encodeTrucks(20_000);
+        byte[] changes = encodeTrucks(20_000, 1);
         StreamId stream = new StreamId(0, 1, 1);
         zone.getAssembler()
                 .receiveBatch(new CandidateBatch(
@@ -149,10 +135,10 @@ class MemoryUsageTest {
         assertThat(recorder.usage.getTotalBytes() - initialBytes).isEqualTo(changes.length);
     }
 
-    private byte[] encodeTrucks(int truckCount) {
+    private byte[] encodeTrucks(int truckCount, int fixCount) {
         SlotChanges changes = new SlotChanges();
         for (int slot = 0; slot < truckCount; slot++) {
-            changes.addCandidate(slot, createScatteredTruck(slot));
+            changes.addCandidate(slot, createTruck(slot, drawCriteria(), random.nextInt(10_000_000), fixCount));
         }
         return changes.drain();
     }
@@ -185,15 +171,14 @@ class MemoryUsageTest {
     }
 
     private void putTrucks(int count, IntFunction<byte[]> factory) {
-        zone.replayEntry(createEntry(count, factory));
+        zone.applyEntry(createEntry(count, factory));
     }
 
     private static ZoneLogEntry createEntry(int count, IntFunction<byte[]> factory) {
         return new ZoneLogEntry(
                 new long[] {count},
                 IntStream.range(0, count).toArray(),
-                IntStream.range(0, count).mapToObj(factory).toArray(byte[][]::new),
-                LongStream.range(0, count).toArray());
+                IntStream.range(0, count).mapToObj(factory).toArray(byte[][]::new));
     }
 
     private void openQuery(int index) {

@@ -2,7 +2,6 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
-import com.dellwyn.skyline.engine.assembly.ZoneTable;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
 import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.geometry.Point;
@@ -11,19 +10,16 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -53,8 +49,8 @@ public final class EngineWarmup implements Upstream {
     private static final int PARTITION_COUNT = 3;
     private static final int QUERY_COUNT = 300;
     private static final int ROUNDS_PER_TERM = 60;
-    private static final int ROUNDS_PER_TAKEOVER = 45;
-    private static final int TAIL_ENTRY_COUNT = 5;
+
+    private static final int ROUNDS_PER_RESUMPTION = 45;
     private static final int MOVES_PER_ROUND = 6;
 
     /** Contains the trucks of partition 0. Each further partition lies farther east. */
@@ -74,10 +70,9 @@ public final class EngineWarmup implements Upstream {
     private final DeltaLog deltaLog = new DeltaLog();
     private final FrameBuilder frame = new FrameBuilder();
     private final StreamId[] streams = new StreamId[PARTITION_COUNT];
-    private final ZoneTable standby = new ZoneTable(0);
-    private final Queue<ZoneLogEntry> tail = new ArrayDeque<>();
-    private Zone zone = createZone();
-    private long subscription = 1;
+
+    private final Zone zone = new Zone(TILE, PARTITION_COUNT, ZoneAssembler.Settings.DEFAULT, this);
+
     private FilterSet filters = FilterSet.EMPTY;
     private long deltaCount;
 
@@ -119,12 +114,9 @@ public final class EngineWarmup implements Upstream {
                 int term = 1 + round / ROUNDS_PER_TERM;
                 sources.set(term % PARTITION_COUNT, startLeader(term % PARTITION_COUNT, term, round));
             }
-            ZoneLogEntry entry = zone.advanceCut();
-            if (entry != null) {
-                appendToStandby(entry);
-            }
-            if (round % ROUNDS_PER_TAKEOVER == 0) {
-                takeOverZone();
+            var _ = zone.advanceCut();
+            if (round % ROUNDS_PER_RESUMPTION == 0) {
+                resumeQueries();
             }
             for (int count = 0; count < MOVES_PER_ROUND && zone.isConsistent(); count++) {
                 openOrMoveQuery();
@@ -157,40 +149,17 @@ public final class EngineWarmup implements Upstream {
     }
 
     private void subscribeZone(CandidateSource<StreamId> source, int partition, long term) {
-        streams[partition] = new StreamId(partition, term, subscription);
+        streams[partition] = new StreamId(partition, term, 1);
         source.subscribe(streams[partition], TILE, "", () -> filters);
     }
 
-    private Zone createZone() {
-        return new Zone(TILE, PARTITION_COUNT, ZoneAssembler.Settings.DEFAULT, this);
-    }
-
-    private void appendToStandby(ZoneLogEntry entry) {
-        tail.add(entry);
-        if (tail.size() > TAIL_ENTRY_COUNT) {
-            standby.applyEntry(tail.remove());
-        }
-    }
-
-    /** The new zone keeps the slots, so its log continues the standby's. */
-    private void takeOverZone() {
-        ZoneTable table = standby.copyTable();
-        zone = createZone();
-        zone.getAssembler().restoreTable(table);
-        tail.forEach(zone.getAssembler()::restoreEntry);
-        zone.getAssembler().startStreams();
-        zone.applyTable(table);
+    /** Replaces each query as the opening of a shadow does, and resumes it as a promotion does. */
+    private void resumeQueries() {
         for (int index = 0; index < queries.size(); index++) {
-            queries.set(index, createQuery(drawParameters(index)));
+            zone.closeQuery(queries.set(index, createQuery(drawParameters(index))));
         }
         zone.resumeQueries(queries);
-        tail.forEach(zone::applyEntry);
-        subscription++;
-        filters = FilterSet.EMPTY;
-        for (StreamId stream : streams) {
-            subscribeZone(sources.get(stream.partition()), stream.partition(), stream.number());
-            sources.get(stream.partition()).unsubscribe(stream);
-        }
+        zone.resumeQueries(queries);
     }
 
     private void updateTrucks(int partition, long sequence) {

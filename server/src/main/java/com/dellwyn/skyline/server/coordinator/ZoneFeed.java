@@ -99,13 +99,6 @@ final class ZoneFeed implements Upstream {
         return entry;
     }
 
-    /** See {@link ZoneAssembler#startStreams}. */
-    void startStreams(ZoneAssembler assembler) {
-        deliverBatches(assembler);
-        assembler.startStreams();
-        flushFeedback();
-    }
-
     @Override
     public void sendFilters(long subscription, byte[] difference) {
         feedback.addFilters(FilterDifference.newBuilder()

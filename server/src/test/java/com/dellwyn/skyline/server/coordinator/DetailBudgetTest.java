@@ -3,7 +3,6 @@ package com.dellwyn.skyline.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.PackedChanges;
-import com.dellwyn.skyline.engine.assembly.ZoneTable;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
@@ -89,10 +88,9 @@ final class DetailBudgetTest {
         call.extendWindow(Integer.MAX_VALUE);
         ZoneQueries queries =
                 new ZoneQueries(zone, new ZoneMemory(heapBytes).openAccount(), _ -> {}, SystemRuntime.INSTANCE);
-        ZoneTable table = new ZoneTable(TRUCK_COUNT);
-        table.applyEntry(createEntry(1));
-        zone.applyTable(table);
-        queries.publishCut(table.getCut());
+        ZoneLogEntry entry = createEntry(1);
+        zone.applyEntry(entry);
+        queries.publishCut(entry.cut());
         return queries;
     }
 
@@ -142,9 +140,6 @@ final class DetailBudgetTest {
             trucks[slot] = Candidate.fromRecord(record);
         }
         return new ZoneLogEntry(
-                new long[] {sequence},
-                IntStream.range(0, TRUCK_COUNT).toArray(),
-                trucks,
-                LongStream.range(0, TRUCK_COUNT).toArray());
+                new long[] {sequence}, IntStream.range(0, TRUCK_COUNT).toArray(), trucks);
     }
 }
