@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -213,7 +214,7 @@ public final class FaultRun {
     private FaultReport checkHistory(long startNs) throws IOException {
         logEvent("checking the history");
         var checker = new HistoryChecker(history, load.feed, load.violations);
-        saveTrucks(checker.checkHistory());
+        CompletableFuture<List<TruckHistory>> failedTrucks = CompletableFuture.supplyAsync(checker::checkHistory);
         var report = new FaultReport(history, load.violations, checker);
         report.addRun(new Interval(startNs, loadEndNs));
         if (faults.isEmpty()) {
@@ -225,6 +226,7 @@ public final class FaultRun {
                     faults.get(index),
                     index + 1 < faults.size() ? faults.get(index + 1).interval().startNs() : loadEndNs);
         }
+        saveTrucks(failedTrucks.join());
         return report;
     }
 

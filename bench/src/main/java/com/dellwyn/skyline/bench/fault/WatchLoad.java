@@ -41,6 +41,10 @@ final class WatchLoad {
     private static final int MAX_WINDOW_COUNT = 100;
 
     private static final double SAMPLES_PER_KIND_PER_SECOND = 1.5;
+
+    /** The oracle's time for an answer grows with the fleet, so a larger fleet has as many times fewer samples. */
+    private static final double MAX_FULLY_SAMPLED_SCALE = 0.2;
+
     private static final int SAMPLE_ATTEMPT_INTERVAL = 16;
 
     /** Each kind has its own rate, so the rare frames around a fault are sampled as often as the ordinary ones. */
@@ -56,6 +60,7 @@ final class WatchLoad {
     private final Violations violations;
     private final Workload workload;
     private final QueryGenerator generator;
+    private final long sampleIntervalNs;
     private final List<PackedStream> streams = new ArrayList<>();
     private final List<RecordedQuery> queries = new ArrayList<>();
     private final List<Subscription> subscriptions = new ArrayList<>();
@@ -67,6 +72,8 @@ final class WatchLoad {
         this.violations = violations;
         this.workload = workload;
         generator = new QueryGenerator(workload);
+        double fleetFactor = Math.max(1, workload.scale() / MAX_FULLY_SAMPLED_SCALE);
+        sampleIntervalNs = (long) (1e9 * fleetFactor / SAMPLES_PER_KIND_PER_SECOND);
     }
 
     void startQueries(SkylineClient client, LoadTasks tasks) {
@@ -129,8 +136,7 @@ final class WatchLoad {
         // Without the random draw, the first query of each connection would get every sample.
         return nowNs >= dueNs
                 && (kind == FrameKind.MOVED || ThreadLocalRandom.current().nextInt(SAMPLE_ATTEMPT_INTERVAL) == 0)
-                && next.compareAndSet(
-                        dueNs, Math.max(dueNs, nowNs - 5_000_000_000L) + (long) (1e9 / SAMPLES_PER_KIND_PER_SECOND));
+                && next.compareAndSet(dueNs, Math.max(dueNs, nowNs - 5_000_000_000L) + sampleIntervalNs);
     }
 
     private final class RecordedQuery implements PackedListener {

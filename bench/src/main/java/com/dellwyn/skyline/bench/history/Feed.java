@@ -9,12 +9,12 @@ import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +43,11 @@ public final class Feed {
     }
 
     private final List<TreeMap<Long, List<Entry>>> entriesBySequence = new ArrayList<>();
-    private final Map<String, List<Entry>> entriesByTruck = new HashMap<>();
+    private Map<String, List<Entry>> entriesByTruck = Map.of();
     private final long[] endCut;
 
-    private final Interner<String> truckIds = Interners.newStrongInterner();
+    private final Interner<String> truckIds =
+            Interners.newBuilder().concurrencyLevel(64).build();
     private final Violations violations;
 
     public Feed(int partitionCount, Violations violations) {
@@ -84,13 +85,14 @@ public final class Feed {
 
     /** Must be called once, after the last page. */
     void indexTrucks() {
-        entriesBySequence.stream()
+        entriesByTruck = entriesBySequence.parallelStream()
                 .flatMap(partition -> partition.values().stream())
                 .flatMap(List::stream)
-                .forEach(entry -> entriesByTruck
-                        .computeIfAbsent(entry.truckId(), _ -> new ArrayList<>())
-                        .add(entry));
-        entriesByTruck.values().forEach(entries -> entries.sort(Comparator.comparingLong(Entry::version)));
+                .collect(Collectors.groupingByConcurrent(Entry::truckId));
+        entriesByTruck.values().parallelStream()
+                .forEach(entries -> entries.sort(Comparator.comparingLong(Entry::version)
+                        .thenComparingInt(Entry::partition)
+                        .thenComparingLong(Entry::sequence)));
     }
 
     Set<String> getTruckIds() {
@@ -134,7 +136,7 @@ public final class Feed {
 
     /** Returns how often a truck's change came from another partition than its previous one. */
     long countHandoffs() {
-        return entriesByTruck.values().stream()
+        return entriesByTruck.values().parallelStream()
                 .mapToLong(entries -> IntStream.range(1, entries.size())
                         .filter(index -> entries.get(index).partition()
                                 != entries.get(index - 1).partition())

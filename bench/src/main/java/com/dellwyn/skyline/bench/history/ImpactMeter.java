@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.bench.history;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dellwyn.skyline.bench.history.History.Frame;
 import com.dellwyn.skyline.bench.history.History.Interval;
 import com.dellwyn.skyline.bench.history.History.QueryTrace;
@@ -9,18 +11,21 @@ import com.dellwyn.skyline.bench.history.History.Write;
 import com.dellwyn.skyline.bench.measure.Cuts;
 import com.dellwyn.skyline.bench.measure.EndToEndTracker;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** Measures the {@link Impact} of any interval of a complete history, by replaying it into an {@link EndToEndTracker}. */
 public final class ImpactMeter {
     private static final double SAMPLED_UPDATES_PER_SECOND = 200;
+    private static final long REPLAY_STEP_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private record Event(long timeNs, Runnable action) {}
+    private record Acknowledgement(EndToEndTracker.PendingUpdate update, Write write) {}
 
     private final History history;
     private final List<QueryTrace> queries;
@@ -60,10 +65,7 @@ public final class ImpactMeter {
                 queries.size(),
                 SAMPLED_UPDATES_PER_SECOND * seconds / windowWrites.size(),
                 clock::get);
-        createEvents(tracker, windowWrites).forEachRemaining(event -> {
-            clock.set(event.timeNs());
-            event.action().run();
-        });
+        replayHistory(tracker, clock, windowWrites);
         clock.set(historyEndNs);
         EndToEndTracker.Result result = tracker.finish();
         return new Impact(
@@ -85,31 +87,45 @@ public final class ImpactMeter {
         return 100.0 * resetCount / Math.max(1, queries.size());
     }
 
-    /** Registers {@code windowWrites}, and returns their acknowledgements and the frames that can deliver them, by time. */
-    private Iterator<Event> createEvents(EndToEndTracker tracker, List<ScheduledWrite> windowWrites) {
-        List<Event> acknowledgements = new ArrayList<>();
+    /** Replays {@code windowWrites} and the frames that can deliver them, in steps within which the queries run in parallel. */
+    private void replayHistory(EndToEndTracker tracker, AtomicLong clock, List<ScheduledWrite> windowWrites) {
+        List<Acknowledgement> acknowledgements = new ArrayList<>();
         long[] finalCut = new long[history.getPartitionCount()];
         for (ScheduledWrite scheduled : windowWrites) {
             EndToEndTracker.PendingUpdate update = tracker.onScheduled(scheduled.scheduledNs());
             Write write = scheduled.write();
             if (write.isAcknowledged()) {
                 finalCut[write.partition()] = Math.max(finalCut[write.partition()], write.sequence());
-                acknowledgements.add(new Event(
-                        write.endNs(), () -> tracker.onAcknowledgement(update, write.partition(), write.sequence())));
+                acknowledgements.add(new Acknowledgement(update, write));
             }
         }
-        Comparator<Event> byTime = Comparator.comparingLong(Event::timeNs);
-        acknowledgements.sort(byTime);
-        List<Iterator<Event>> sources = new ArrayList<>(List.of(acknowledgements.iterator()));
-        for (int index = 0; index < queries.size(); index++) {
-            int queryIndex = index;
-            List<Frame> frames = selectFrames(
-                    queries.get(index).frames(), windowWrites.getFirst().scheduledNs(), finalCut);
-            sources.add(Iterators.transform(
-                    frames.iterator(),
-                    frame -> new Event(frame.receivedNs(), () -> tracker.onCut(queryIndex, frame.cut()))));
+        acknowledgements.sort(Comparator.comparingLong(ack -> ack.write().endNs()));
+        PeekingIterator<Acknowledgement> acks = Iterators.peekingIterator(acknowledgements.iterator());
+        long startNs = windowWrites.getFirst().scheduledNs();
+        List<PeekingIterator<Frame>> frames = queries.parallelStream()
+                .map(query -> Iterators.peekingIterator(
+                        selectFrames(query.frames(), startNs, finalCut).iterator()))
+                .toList();
+        for (long endNs = startNs; acks.hasNext() || frames.stream().anyMatch(Iterator::hasNext); ) {
+            endNs += REPLAY_STEP_NS;
+            while (acks.hasNext() && requireNonNull(acks.peek()).write().endNs() < endNs) {
+                Acknowledgement ack = requireNonNull(acks.next());
+                clock.set(ack.write().endNs());
+                tracker.onAcknowledgement(
+                        ack.update(), ack.write().partition(), ack.write().sequence());
+            }
+            replayFrames(tracker, frames, endNs);
         }
-        return Iterators.mergeSorted(sources, byTime);
+    }
+
+    private static void replayFrames(EndToEndTracker tracker, List<PeekingIterator<Frame>> framesByQuery, long endNs) {
+        IntStream.range(0, framesByQuery.size()).parallel().forEach(queryIndex -> {
+            PeekingIterator<Frame> frames = framesByQuery.get(queryIndex);
+            while (frames.hasNext() && requireNonNull(frames.peek()).receivedNs() < endNs) {
+                Frame frame = requireNonNull(frames.next());
+                tracker.onCut(queryIndex, frame.cut(), frame.receivedNs());
+            }
+        });
     }
 
     /** Returns the frames from the one that was held at {@code startNs} to the first that includes {@code finalCut}. */

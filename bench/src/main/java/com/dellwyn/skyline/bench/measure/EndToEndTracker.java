@@ -110,10 +110,14 @@ public final class EndToEndTracker {
 
     /** Registers that a query holds {@code cut} from now on. The caller does not modify {@code cut} later. */
     public void onCut(int queryIndex, long[] cut) {
+        onCut(queryIndex, cut, clock.getAsLong());
+    }
+
+    /** The same for a replay, in which acknowledgements after {@code nowNanos} may have been registered. */
+    public void onCut(int queryIndex, long[] cut, long nowNanos) {
         QueryProgress query = queries.get(queryIndex);
         synchronized (query) {
             if (!isStopped) {
-                long nowNanos = clock.getAsLong();
                 query.recordHeldPrefixes();
                 pairs.onCut(queryIndex, query.cut, cut, nowNanos);
                 query.cut = cut;

@@ -53,7 +53,7 @@ final class PairSampler {
                     recorder.recordNanos(sample.ackNanos() - sample.startNanos());
                 }
             } else if (sample.isIncluded(cut)) {
-                recorder.recordNanos(nowNanos - sample.startNanos());
+                recorder.recordNanos(Math.max(nowNanos, sample.ackNanos()) - sample.startNanos());
             } else {
                 firstOutstandingIndex = Math.min(firstOutstandingIndex, index);
             }
