@@ -108,7 +108,7 @@ public final class ControlAgent implements AutoCloseable {
         this.options = options;
         this.views = views;
         this.roles = roles;
-        cpu = new CpuMeter(runtime);
+        cpu = new CpuMeter(runtime, options.member().getCoreCount());
         zoneLoader = new ZoneLoader(options.getNodeId(), roles, runtime);
         founding = new FoundingParticipant(options, views);
         singleNode = new SingleNodeGuard(options.getNodeId(), views, failure);

@@ -12,12 +12,15 @@ final class CpuMeter {
     private static final double MIN_COMPILING_CORES = 0.4;
 
     private final NodeRuntime runtime;
+    private final int coreCount;
     private CpuTimes startTimes;
     private long startNs;
     private long startCompilationMs;
     private NodeReport usage = NodeReport.getDefaultInstance();
 
-    CpuMeter(NodeRuntime runtime) {
+    /** {@code coreCount} is the node's share of its machine. */
+    CpuMeter(NodeRuntime runtime, int coreCount) {
+        this.coreCount = coreCount;
         this.runtime = runtime;
         startTimes = runtime.readCpuTimes();
         startNs = runtime.getMonotonicNs();
@@ -39,8 +42,7 @@ final class CpuMeter {
                 // Other programs and steal time use up the idle time of the CPUs, and the process itself uses up a
                 // quota.
                 float idleShare = (float) (times.idleTicks() - startTimes.idleTicks()) / totalTicks;
-                next.setIdleCores(
-                        Math.max(0, Math.min(idleShare * runtime.getCoreCount(), runtime.getCoreCount() - usedCores)));
+                next.setIdleCores(Math.max(0, Math.min(idleShare * coreCount, runtime.getCoreCount() - usedCores)));
             }
             usage = next.build();
             startTimes = times;

@@ -18,6 +18,9 @@ import java.util.stream.Collectors;
 final class ZoneRegistry {
     private static final long UNASSIGNED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Control may have taken the zone away for lack of CPU time, and its gateways have moved on. */
+    private static final long REASSIGNED_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** Selectors are free text, so their zones cannot stay warm for ever. */
     private static final long SELECTOR_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(10);
 
@@ -41,6 +44,7 @@ final class ZoneRegistry {
         final ZoneActor actor;
         int userCount;
         long lastUseNs;
+        boolean hasBeenAssigned;
 
         Entry(ZoneActor actor) {
             this.actor = actor;
@@ -113,6 +117,7 @@ final class ZoneRegistry {
         }
         Set<String> warmSelectors = listRecentSelectors();
         for (Entry entry : List.copyOf(entries.values())) {
+            entry.hasBeenAssigned |= view.isZoneAssigned(entry.actor.getKey(), services.nodeId());
             String selector = entry.actor.getKey().getSelector();
             boolean isEvictable =
                     entry.actor.lacksMemory() || !(selector.isEmpty() || warmSelectors.contains(selector));
@@ -174,14 +179,14 @@ final class ZoneRegistry {
     private boolean isExpired(Entry entry, ClusterView view, boolean isEvictable) {
         ZoneKey key = entry.actor.getKey();
         long idleNs = entry.userCount > 0 ? 0 : services.runtime().getMonotonicNs() - entry.lastUseNs;
+        boolean isAssigned = view.isZoneAssigned(key, services.nodeId());
         boolean staysWarm = !isEvictable
-                && view.isZoneAssigned(key, services.nodeId())
+                && isAssigned
                 && (key.getSelector().isEmpty()
                         || (idleNs <= (isCheapWhileIdle(key) ? SELECTOR_TIMEOUT_NS : LIST_SELECTOR_TIMEOUT_NS)
                                 && entry.actor.getLoad().getCandidateCount() > 0));
-        boolean isAbandoned = entry.userCount == 0
-                && entry.actor.getState() == ZoneState.WAITING
-                && !view.isZoneAssigned(key, services.nodeId());
-        return isAbandoned || (!staysWarm && idleNs > UNASSIGNED_TIMEOUT_NS);
+        boolean isAbandoned = entry.userCount == 0 && entry.actor.getState() == ZoneState.WAITING && !isAssigned;
+        long timeoutNs = entry.hasBeenAssigned && !isAssigned ? REASSIGNED_TIMEOUT_NS : UNASSIGNED_TIMEOUT_NS;
+        return isAbandoned || (!staysWarm && idleNs > timeoutNs);
     }
 }

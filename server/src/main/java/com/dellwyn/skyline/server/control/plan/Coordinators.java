@@ -3,10 +3,18 @@ package com.dellwyn.skyline.server.control.plan;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.ZoneAssignment;
+import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** What one planning round knows about the coordinators: which may keep their evaluators, and which may take more. */
 final class Coordinators {
@@ -16,8 +24,40 @@ final class Coordinators {
     /** Balancing gives it no zone for this long, or it would return the zones that have just left. */
     private static final long SHORTAGE_MOVE_COOLDOWN_MS = 10 * 60_000;
 
-    /** A node needs this many times the cores of an evaluator idle to take it, because work arrives in bursts. */
-    private static final double HEADROOM_FACTOR = 1.5;
+    // A node's reserve is the smaller of these shares of its cores and of its evaluators' CPU time. Work arrives in
+    // bursts.
+    private static final double RESERVE_SHARE_OF_CORES = 0.2;
+    private static final double RESERVE_SHARE_OF_WORK = 0.5;
+
+    /** An evaluator below this share of a node's cores always fits, because the measurements vary by more. */
+    private static final double MAX_NEGLIGIBLE_SHARE = 0.01;
+
+    /** Evaluators that will need this many times a node's capacity overload it, even if it has no backlog yet. */
+    private static final double MAX_COMMITMENT_RATIO = 1.25;
+
+    /** Evaluators below this share of a node's cores are not what saturates it. */
+    private static final double MIN_SIGNIFICANT_SHARE = 0.15;
+
+    private static final long MIN_SHORTAGE_MS = 5000;
+
+    /** A loading evaluator takes a core, and a node loads one for each this many that it has free. */
+    private static final double FREE_CORES_PER_LOAD = 2;
+
+    // Each load takes a snapshot from every partition, which delays the cuts of all zones.
+    private static final int MIN_CONCURRENT_LOAD_COUNT = 4;
+    private static final int EVALUATORS_PER_CONCURRENT_LOAD = 16;
+
+    /** An evaluator that is not ready by then waits for something other than CPU time. */
+    private static final long MAX_LOADING_MS = 30_000;
+
+    private static final String THROTTLING_KEY = "writers are slowed";
+    private static final long THROTTLING_COOLDOWN_MS = 5000;
+
+    private record LoadingKey(ZoneAssignment evaluator) {}
+
+    private record ShortageKey(int nodeId) {}
+
+    private record OvercommitmentKey(int nodeId) {}
 
     private final StateView view;
     private final Observation observation;
@@ -26,12 +66,30 @@ final class Coordinators {
     private final OverloadTracker overloads;
     private final SortedSet<Integer> assignableIds = new TreeSet<>();
     private final boolean hasRecentFailure;
+    private final History history;
+    private final CpuModel cpu;
 
-    Coordinators(StateView view, Observation observation, History history, MovePacer pacer, OverloadTracker overloads) {
+    /** By node, for its evaluators in the current and the planned map. */
+    private final Map<Integer, Double> committedCores = new HashMap<>();
+
+    /** The node of each evaluator that is loading. */
+    private final Multiset<Integer> loadingIds = HashMultiset.create();
+
+    private int maxLoadCount = MIN_CONCURRENT_LOAD_COUNT;
+
+    Coordinators(
+            StateView view,
+            Observation observation,
+            History history,
+            MovePacer pacer,
+            OverloadTracker overloads,
+            CpuModel cpu) {
         this.view = view;
         this.observation = observation;
+        this.history = history;
         this.pacer = pacer;
         this.overloads = overloads;
+        this.cpu = cpu;
         shortages = new MemoryShortages(observation, history);
         List<Member> members = view.getState().getMembersList();
         hasRecentFailure = observation.hasRecentFailure(members);
@@ -42,6 +100,21 @@ final class Coordinators {
         coordinators.stream()
                 .filter(member -> areAllSlow || !member.getSlow())
                 .forEach(member -> assignableIds.add(member.getNodeId()));
+    }
+
+    /** Records the evaluators of the warm shards in the current and the planned map. Must precede the questions about room. */
+    void recordEvaluators(List<ZoneAssignment> evaluators, Predicate<ZoneAssignment> isReady) {
+        if (cpu.isThrottled()) {
+            history.recordAction(THROTTLING_KEY);
+        }
+        maxLoadCount = Math.max(MIN_CONCURRENT_LOAD_COUNT, evaluators.size() / EVALUATORS_PER_CONCURRENT_LOAD);
+        for (ZoneAssignment evaluator : evaluators) {
+            committedCores.merge(evaluator.getNodeId(), cpu.getCores(evaluator.getZone()), Double::sum);
+            boolean isLoading = isAssignable(evaluator.getNodeId()) && !isReady.test(evaluator);
+            if (!history.hasPersisted(new LoadingKey(evaluator), isLoading, MAX_LOADING_MS) && isLoading) {
+                loadingIds.add(evaluator.getNodeId());
+            }
+        }
     }
 
     SortedSet<Integer> getAssignableIds() {
@@ -77,20 +150,66 @@ final class Coordinators {
         return view.getLane(nodeId) == view.getLane(otherId);
     }
 
-    /** An overloaded node counts with half of its cores, so that balancing takes work from it. */
-    double getCapacity(int nodeId) {
-        return getCoreCount(nodeId) / (overloads.isOverloaded(nodeId) ? 2.0 : 1.0);
+    String getHost(int nodeId) {
+        return view.findMember(nodeId).map(OverloadTracker::getHost).orElse("");
     }
 
-    int getCoreCount(int nodeId) {
+    static int getCoreCount(StateView view, int nodeId) {
         return Math.max(1, view.findMember(nodeId).map(Member::getCoreCount).orElse(1));
     }
 
-    /** Returns whether an evaluator of {@code cores} would take most of {@code nodeId}. */
-    boolean isOversized(int nodeId, double cores) {
-        return view.findMember(nodeId)
-                .filter(member -> member.getCoreCount() > 0 && HEADROOM_FACTOR * cores > member.getCoreCount())
-                .isPresent();
+    /** Returns the cores of {@code nodeId} in those of a typical node, whatever else runs on them. */
+    double getSize(int nodeId) {
+        return getCoreCount(view, nodeId) / cpu.getSlowdown(nodeId);
+    }
+
+    /** Returns the cores that {@code nodeId} has for evaluators. */
+    double getCapacity(int nodeId) {
+        return Math.max(cpu.getCapacity(nodeId), MAX_NEGLIGIBLE_SHARE * getSize(nodeId));
+    }
+
+    /** Returns the capacity of {@code nodeId} without its reserve. */
+    double computeWorkLimit(int nodeId) {
+        double capacity = getCapacity(nodeId);
+        return Math.max(capacity - RESERVE_SHARE_OF_CORES * getSize(nodeId), capacity / (1 + RESERVE_SHARE_OF_WORK));
+    }
+
+    double getShardCores(ZoneKey shard) {
+        return cpu.getCores(shard);
+    }
+
+    boolean isOverloaded(int nodeId) {
+        return overloads.isOverloaded(nodeId);
+    }
+
+    boolean isNegligible(int nodeId, double cores) {
+        return cores <= MAX_NEGLIGIBLE_SHARE * getSize(nodeId);
+    }
+
+    boolean isSignificant(int nodeId, double cores) {
+        return cores >= MIN_SIGNIFICANT_SHARE * getSize(nodeId);
+    }
+
+    /** Returns whether {@code nodeId}, whose evaluators need {@code cores}, must shed some in this round. */
+    boolean tryStartShedding(int nodeId, double cores) {
+        boolean isOvercommitted = history.hasPersisted(
+                new OvercommitmentKey(nodeId),
+                isSignificant(nodeId, cores) && cores > MAX_COMMITMENT_RATIO * getCapacity(nodeId),
+                isCompiling(nodeId) ? MAX_LOADING_MS : MIN_SHORTAGE_MS);
+        return (isOverloaded(nodeId) || isOvercommitted) && overloads.tryStartShedding(nodeId);
+    }
+
+    /** Returns whether {@code nodeId} is overloaded, or if evaluators of {@code cores} have long taken half of its reserve. */
+    boolean lacksCores(int nodeId, double cores) {
+        boolean lacksReserve = isSignificant(nodeId, cores)
+                && !isCompiling(nodeId)
+                && cores > (computeWorkLimit(nodeId) + getCapacity(nodeId)) / 2;
+        return history.hasPersisted(new ShortageKey(nodeId), lacksReserve, MIN_SHORTAGE_MS) || isOverloaded(nodeId);
+    }
+
+    /** The engines take several times their usual CPU time meanwhile. */
+    boolean isCompiling(int nodeId) {
+        return observation.findReport(nodeId).filter(NodeReport::getCompiling).isPresent();
     }
 
     boolean lacksMemory(int nodeId) {
@@ -113,28 +232,47 @@ final class Coordinators {
     }
 
     /** Returns whether {@code nodeId} has the resources for an evaluator of {@code cores} that it need not take. */
-    boolean hasHeadroom(int nodeId, double cores) {
+    boolean hasRoom(int nodeId, double cores) {
+        double totalCores = committedCores.getOrDefault(nodeId, 0.0) + cores;
         return hasMemoryForMoves(nodeId)
-                && !isOversized(nodeId, cores)
                 && !overloads.isInBackoff(nodeId)
-                && observation
-                        .findReport(nodeId)
-                        .filter(report -> !report.hasIdleCores() || report.getIdleCores() >= HEADROOM_FACTOR * cores)
-                        .isPresent();
+                && (isNegligible(nodeId, cores) || totalCores <= computeWorkLimit(nodeId));
     }
 
-    /** Returns whether {@code nodeId} may now start to load such an evaluator. It loads one at a time. */
-    boolean acceptsOptionalZone(int nodeId, double cores) {
+    /** Returns whether {@code nodeId} may start to load an evaluator in this round. */
+    boolean mayStartLoading(int nodeId) {
+        double freeCores = getCapacity(nodeId) - committedCores.getOrDefault(nodeId, 0.0);
         return !hasRecentFailure
                 && observation.mayTakeWork(nodeId)
-                && pacer.hasCooledDown(nodeId)
                 && canLoadZone(nodeId)
-                && hasHeadroom(nodeId, cores);
+                && loadingIds.size() < maxLoadCount
+                && loadingIds.count(nodeId) < Math.max(1, (int) (freeCores / FREE_CORES_PER_LOAD));
     }
 
-    /** Starts the cooldown of a node that loads a warm zone. */
-    void recordLoading(int nodeId) {
+    /** Returns whether the measurements are those of the offered load. */
+    boolean isSteady() {
+        return !history.hasActedWithin(THROTTLING_KEY, THROTTLING_COOLDOWN_MS);
+    }
+
+    /** Returns whether {@code nodeId} may take part in a change that only evens out the load. */
+    boolean mayRebalance(int nodeId) {
+        return isSteady() && pacer.hasCooledDown(nodeId) && mayStartLoading(nodeId);
+    }
+
+    /** Records that {@code nodeId} starts to load an evaluator of {@code cores}. */
+    void recordLoading(int nodeId, double cores) {
+        committedCores.merge(nodeId, cores, Double::sum);
+        loadingIds.add(nodeId);
+        startCooldown(nodeId);
+    }
+
+    void startCooldown(int nodeId) {
         pacer.recordMove(nodeId);
         overloads.recordAssignment(nodeId);
+    }
+
+    /** Records that {@code nodeId} gives up an evaluator for lack of cores. */
+    void startBackoff(int nodeId) {
+        overloads.startBackoff(nodeId);
     }
 }

@@ -9,9 +9,9 @@ final class History {
     /**
      * The division of a hot zone that produced a zone.
      *
-     * @param ineffectiveCount how many divisions in a row before this one did not lower the utilization
+     * @param ineffectiveCount how many divisions in a row before this one did not lower the CPU time of a part
      */
-    record Division(double utilizationBefore, int ineffectiveCount) {}
+    record Division(double coresBefore, boolean wasLagging, int ineffectiveCount) {}
 
     private record Interval(long startMs, long endMs) {}
 

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.control.plan;
 
+import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,10 +28,13 @@ final class OverloadTracker {
     /** An overload ends by itself once the engines are compiled, and loading the evaluators again would prolong it. */
     private static final long MIN_COMPILING_OVERLOAD_MS = 8000;
 
-    /** The next report but one shows what the previous step has gained. */
-    private static final long SHEDDING_INTERVAL_MS = 2000;
+    /** By then the dropped evaluators have stopped, and the others have had the time to catch up. */
+    private static final long SHEDDING_INTERVAL_MS = 3000;
 
-    private static final long MIN_BACKOFF_MS = 10_000;
+    /** A node with less of its cores idle is overloaded together with the other nodes on its host. */
+    private static final double MAX_CONTENDED_IDLE_SHARE = 0.15;
+
+    private static final long MIN_BACKOFF_MS = 5000;
     private static final long MAX_BACKOFF_MS = 10 * 60_000;
     private static final long RELAPSE_WINDOW_MS = 60_000;
 
@@ -46,6 +50,7 @@ final class OverloadTracker {
     void recordReports(Observation observation) {
         nowMs = observation.getNowMs();
         overloadedIds.clear();
+        Set<String> overloadedHosts = new HashSet<>();
         backoffs.values().removeIf(backoff -> nowMs - backoff.endMs() > MAX_BACKOFF_MS);
         for (NodeReport report : observation.getLiveReports()) {
             int nodeId = report.getMember().getNodeId();
@@ -56,19 +61,39 @@ final class OverloadTracker {
                     report.getOverloaded() && (isLasting || !report.getCompiling()),
                     MIN_OVERLOAD_MS)) {
                 overloadedIds.add(nodeId);
-                long durationMs = computeBackoffMs(nodeId);
-                backoffs.put(nodeId, new Backoff(nowMs + durationMs, durationMs));
+                overloadedHosts.add(getHost(report.getMember()));
             }
         }
+        for (NodeReport report : observation.getLiveReports()) {
+            Member member = report.getMember();
+            if (overloadedHosts.contains(getHost(member))
+                    && report.hasIdleCores()
+                    && report.getIdleCores() < MAX_CONTENDED_IDLE_SHARE * member.getCoreCount()) {
+                overloadedIds.add(member.getNodeId());
+            }
+        }
+        overloadedIds.forEach(this::startBackoff);
+    }
+
+    /** Returns a name that the nodes with the same CPUs share. {@code machine} differs between the nodes of a local cluster. */
+    static String getHost(Member member) {
+        int portIndex = member.getPeerAddress().lastIndexOf(':');
+        return portIndex < 0 ? member.getMachine() : member.getPeerAddress().substring(0, portIndex);
+    }
+
+    /** Records that {@code nodeId} has too much work. */
+    void startBackoff(int nodeId) {
+        long durationMs = computeBackoffMs(nodeId);
+        backoffs.put(nodeId, new Backoff(nowMs + durationMs, durationMs));
     }
 
     boolean isOverloaded(int nodeId) {
         return overloadedIds.contains(nodeId);
     }
 
-    /** Returns whether {@code nodeId} must shed evaluators in this round, and if so delays its next step. */
+    /** Returns whether {@code nodeId} may shed evaluators in this round, and if so delays its next step. */
     boolean tryStartShedding(int nodeId) {
-        boolean isDue = isOverloaded(nodeId) && !history.hasActedWithin(new SheddingKey(nodeId), SHEDDING_INTERVAL_MS);
+        boolean isDue = !history.hasActedWithin(new SheddingKey(nodeId), SHEDDING_INTERVAL_MS);
         if (isDue) {
             history.recordAction(new SheddingKey(nodeId));
         }

@@ -43,7 +43,7 @@ public final class Planner {
     private final History history = new History();
     private final SlowNodes slowNodes = new SlowNodes(history);
     private final OverloadTracker overloads = new OverloadTracker(history);
-    private final ZoneWork zoneWork = new ZoneWork();
+    private final CpuModel cpu = new CpuModel(overloads);
     private final LoadedZones loadedZones = new LoadedZones();
 
     public Planner(ControlPolicy policy) {
@@ -120,8 +120,7 @@ public final class Planner {
             Optional<Samples> trucks = observation.sampleTrucks(current.getPartitionsCount());
             next = planRoles(next, observation, trucks);
             MovePacer pacer = new MovePacer(observation, history);
-            next = new ZonePlanner(
-                            planGroups(next, observation), observation, policy, history, pacer, overloads, zoneWork)
+            next = new ZonePlanner(planGroups(next, observation), observation, policy, history, pacer, overloads, cpu)
                     .planZones(trucks);
             next = loadedZones.planZones(next, observation, trucks);
             if (trucks.isPresent()) {

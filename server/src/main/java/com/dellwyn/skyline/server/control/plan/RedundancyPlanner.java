@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -73,77 +72,22 @@ final class RedundancyPlanner {
                 table.removeEvaluator(shard, nodeIds.getLast());
             }
             List.copyOf(nodeIds).reversed().stream()
-                    .filter(nodeId -> coordinators.lacksMemory(nodeId) && isRedundant(shard, nodeId))
+                    .filter(nodeId -> coordinators.lacksMemory(nodeId) && table.isRedundant(shard, nodeId, activity))
                     .findFirst()
                     .ifPresent(nodeId -> table.removeEvaluator(shard, nodeId));
         }
     }
 
-    /** Drops the second evaluator of a shard that alone takes most of a node, since both would saturate theirs. */
-    void removeOversizedEvaluators() {
-        for (Shard shard : shards) {
-            int secondId = shard.evaluatorIds().getLast();
-            if (coordinators.isOversized(secondId, shard.cores()) && isRedundant(shard, secondId)) {
-                table.removeEvaluator(shard, secondId);
-            }
-        }
-    }
-
-    /**
-     * Drops half of the redundant work of each overloaded node, its second evaluators first. If several nodes have been
-     * overloaded, the cluster is too small, and no node may be left alone with much more than its share of the zones.
-     */
-    void shedEvaluators(OverloadTracker overloads) {
-        SortedSet<Integer> nodeIds = coordinators.getAssignableIds();
-        double loadLimit = nodeIds.stream().filter(overloads::isInBackoff).count() > 1
-                ? shards.stream()
-                                .filter(Shard::isWarm)
-                                .mapToDouble(Shard::weight)
-                                .sum()
-                        / nodeIds.stream().mapToInt(coordinators::getCoreCount).sum()
-                : Double.POSITIVE_INFINITY;
-        for (int nodeId : nodeIds) {
-            if (!overloads.tryStartShedding(nodeId)) {
-                continue;
-            }
-            List<Shard> redundantShards = shards.stream()
-                    .filter(shard -> shard.isWarm() && isRedundant(shard, nodeId))
-                    .sorted(Comparator.comparing(shard -> shard.evaluatorIds().getFirst() == nodeId))
-                    .toList();
-            double remainingWeight =
-                    redundantShards.stream().mapToDouble(Shard::weight).sum() / 2;
-            for (Shard shard : redundantShards) {
-                if (remainingWeight > 0
-                        && computeSoleLoad(shard.listOtherIds(nodeId).getFirst()) < loadLimit) {
-                    table.removeEvaluator(shard, nodeId);
-                    remainingWeight -= shard.weight();
-                }
-            }
-        }
-    }
-
-    /** Returns the weight per core of the warm shards that have no other evaluator than {@code nodeId}. */
-    private double computeSoleLoad(int nodeId) {
-        return shards.stream()
-                        .filter(shard -> shard.isWarm() && shard.evaluatorIds().equals(List.of(nodeId)))
-                        .mapToDouble(Shard::weight)
-                        .sum()
-                / coordinators.getCoreCount(nodeId);
-    }
-
     /** Gives the shards that {@code isEditable} accepts their second evaluator, where a node has the resources. */
     void addMissingEvaluators(Predicate<Tile> isEditable) {
         for (Shard shard : shards) {
-            if (shard.evaluatorIds().size() == 1 && isEditable.test(shard.getTile())) {
+            if (shard.evaluatorIds().size() == 1
+                    && isEditable.test(shard.getTile())
+                    && (!shard.isWarm() || coordinators.isSteady())) {
                 // Waiting for the best node's turn is cheaper than moving the evaluator to it later.
-                table.selectNode(shard, shard.evaluatorIds(), nodeId -> coordinators.hasHeadroom(nodeId, shard.cores()))
-                        .filter(nodeId -> !shard.isWarm() || coordinators.acceptsOptionalZone(nodeId, shard.cores()))
-                        .ifPresent(nodeId -> {
-                            table.addEvaluator(shard, nodeId);
-                            if (shard.isWarm()) {
-                                coordinators.recordLoading(nodeId);
-                            }
-                        });
+                table.selectNode(shard, shard.evaluatorIds(), nodeId -> coordinators.hasRoom(nodeId, shard.cores()))
+                        .filter(nodeId -> !shard.isWarm() || coordinators.mayStartLoading(nodeId))
+                        .ifPresent(nodeId -> table.startEvaluator(shard, nodeId));
             }
         }
     }
@@ -157,31 +101,23 @@ final class RedundancyPlanner {
             int firstId = shard.evaluatorIds().getFirst();
             int secondId = shard.evaluatorIds().getLast();
             double firstLoad =
-                    (firstWeights.getOrDefault(firstId, 0.0) - shard.weight()) / coordinators.getCapacity(firstId);
+                    (firstWeights.getOrDefault(firstId, 0.0) - shard.weight()) / coordinators.getSize(firstId);
             double secondLoad =
-                    (firstWeights.getOrDefault(secondId, 0.0) + shard.weight()) / coordinators.getCapacity(secondId);
+                    (firstWeights.getOrDefault(secondId, 0.0) + shard.weight()) / coordinators.getSize(secondId);
             if (firstLoad >= secondLoad
                     && shard.weight() >= ShardTable.BASE_WEIGHT
                     && coordinators.isAssignable(secondId)
                     && (!shard.isWarm()
-                            || (firstWeights.getOrDefault(secondId, 0.0) / coordinators.getCapacity(secondId)
+                            || (firstWeights.getOrDefault(secondId, 0.0) / coordinators.getSize(secondId)
                                             < MAX_UNEVEN_FIRST_SHARE * firstLoad
                                     && activity.canServe(shard.zone(), secondId)
-                                    && coordinators.acceptsOptionalZone(secondId, 0)
+                                    && coordinators.mayRebalance(secondId)
+                                    && coordinators.hasRoom(secondId, 0)
                                     && promotedIds.add(secondId)))) {
                 Collections.reverse(shard.evaluatorIds());
                 firstWeights.merge(firstId, -shard.weight(), Double::sum);
                 firstWeights.merge(secondId, shard.weight(), Double::sum);
             }
         }
-    }
-
-    /** Returns whether {@code shard} has an evaluator on {@code nodeId}, and another one that serves it at least as well. */
-    private boolean isRedundant(Shard shard, int nodeId) {
-        return shard.evaluatorIds().contains(nodeId)
-                && shard.listOtherIds(nodeId).stream()
-                        .anyMatch(otherId -> coordinators.isAssignable(otherId)
-                                && (activity.canServe(shard.zone(), otherId)
-                                        || !activity.canServe(shard.zone(), nodeId)));
     }
 }

@@ -49,15 +49,10 @@ final class ShardTable {
     private final Coordinators coordinators;
     private final List<Shard> shards = new ArrayList<>();
     private final Map<Integer, Double> weightsByNode = new HashMap<>();
+    private final Map<Integer, Double> coresByNode = new HashMap<>();
 
     /** {@code warmTiles} are those of the current map. */
-    ShardTable(
-            KdTree zones,
-            Coordinators coordinators,
-            List<Tile> warmTiles,
-            ZoneWork work,
-            Samples trucks,
-            int zoneTruckLimit) {
+    ShardTable(KdTree zones, Coordinators coordinators, List<Tile> warmTiles, Samples trucks, int zoneTruckLimit) {
         this.zones = zones;
         this.coordinators = coordinators;
         Map<Tile, Double> truckCounts = trucks.sumWeightsByLeaf(zones);
@@ -70,7 +65,7 @@ final class ShardTable {
                     : Math.clamp(BASE_WEIGHT * truckCount / occupiedCount, EMPTY_WEIGHT, BASE_WEIGHT);
             for (int index = 0; index < leaf.values().size(); index++) {
                 ZoneKey zone = ZoneKeys.create(leaf.tile(), "", index);
-                double cores = isWarm ? work.getCores(zone) : 0;
+                double cores = isWarm ? coordinators.getShardCores(zone) : 0;
                 Shard shard = new Shard(
                         zone,
                         new ArrayList<>(),
@@ -90,9 +85,20 @@ final class ShardTable {
                 .toList();
     }
 
+    /** Orders the shards that need at least {@code cores} first, and then the others, each with the nearest first. */
+    static Comparator<Shard> orderByFit(double cores) {
+        return Comparator.comparing((Shard shard) -> shard.cores() < cores)
+                .thenComparingDouble(shard -> Math.abs(shard.cores() - cores));
+    }
+
     /** Returns the weight per core of {@code nodeId}, if it had {@code addedWeight} more. */
     double computeLoad(int nodeId, double addedWeight) {
-        return (weightsByNode.getOrDefault(nodeId, 0.0) + addedWeight) / coordinators.getCapacity(nodeId);
+        return (weightsByNode.getOrDefault(nodeId, 0.0) + addedWeight) / coordinators.getSize(nodeId);
+    }
+
+    /** Returns the CPU time that the evaluators on {@code nodeId} need. */
+    double getCores(int nodeId) {
+        return coresByNode.getOrDefault(nodeId, 0.0);
     }
 
     /**
@@ -109,24 +115,51 @@ final class ShardTable {
                 .findFirst();
     }
 
+    /** Returns whether {@code shard} has an evaluator on {@code nodeId}, and another one that serves it at least as well. */
+    boolean isRedundant(Shard shard, int nodeId, ZoneActivity activity) {
+        return shard.evaluatorIds().contains(nodeId)
+                && shard.listOtherIds(nodeId).stream()
+                        .anyMatch(otherId -> coordinators.isAssignable(otherId)
+                                && (activity.canServe(shard.zone(), otherId)
+                                        || !activity.canServe(shard.zone(), nodeId)));
+    }
+
     boolean sharesLane(int nodeId, List<Integer> otherIds) {
         return otherIds.stream().anyMatch(otherId -> coordinators.sharesLane(nodeId, otherId));
     }
 
     void addEvaluator(Shard shard, int nodeId) {
         shard.evaluatorIds().add(nodeId);
-        weightsByNode.merge(nodeId, shard.weight(), Double::sum);
+        adjustLoad(nodeId, shard, 1);
+    }
+
+    /** Adds an evaluator that does not run yet. */
+    void startEvaluator(Shard shard, int nodeId) {
+        addEvaluator(shard, nodeId);
+        recordLoading(shard, nodeId);
     }
 
     void removeEvaluator(Shard shard, int nodeId) {
         shard.evaluatorIds().remove((Integer) nodeId);
-        weightsByNode.merge(nodeId, -shard.weight(), Double::sum);
+        adjustLoad(nodeId, shard, -1);
     }
 
     void moveEvaluator(Shard shard, int sourceId, int targetId) {
         shard.evaluatorIds().replaceAll(nodeId -> nodeId == sourceId ? targetId : nodeId);
-        weightsByNode.merge(sourceId, -shard.weight(), Double::sum);
-        weightsByNode.merge(targetId, shard.weight(), Double::sum);
+        adjustLoad(sourceId, shard, -1);
+        adjustLoad(targetId, shard, 1);
+        recordLoading(shard, targetId);
+    }
+
+    private void recordLoading(Shard shard, int nodeId) {
+        if (shard.isWarm()) {
+            coordinators.recordLoading(nodeId, shard.cores());
+        }
+    }
+
+    private void adjustLoad(int nodeId, Shard shard, int sign) {
+        weightsByNode.merge(nodeId, sign * shard.weight(), Double::sum);
+        coresByNode.merge(nodeId, sign * shard.cores(), Double::sum);
     }
 
     KdTree buildMap() {

@@ -45,8 +45,8 @@ final class SlowNodes {
 
     private static final int MIN_DELAYED_ROUND_TRIP_MS = 300;
 
-    /** A lagging zone above this utilization is hot, and would lag on any node. */
-    private static final double MAX_STARVED_UTILIZATION = 0.5;
+    /** A lagging zone that gets more cores is hot, and would lag on any node. */
+    private static final double MAX_STARVED_CORES = 0.5;
 
     private static final int NODES_PER_SLOW_NODE = 4;
 
@@ -186,7 +186,7 @@ final class SlowNodes {
                 .filter(load -> ZoneActivity.countQueries(load) > 0)
                 .toList();
         return matchesMost(report.getPartitionLoadsList(), PartitionLoad::getStarved)
-                || matchesMost(usedZones, load -> load.getLagging() && load.getUtilization() < MAX_STARVED_UTILIZATION);
+                || matchesMost(usedZones, load -> load.getLagging() && load.getUsedCores() < MAX_STARVED_CORES);
     }
 
     private static <T> boolean matchesMost(List<T> loads, Predicate<T> predicate) {

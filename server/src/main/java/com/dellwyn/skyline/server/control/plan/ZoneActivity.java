@@ -12,12 +12,9 @@ import com.dellwyn.skyline.server.proto.ZoneLoad;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
 
 /** The loads of the warm zones, and how many of those zones may still change in this planning round. */
 final class ZoneActivity {
@@ -45,23 +42,10 @@ final class ZoneActivity {
                                 load.getZone(), report.getMember().getNodeId())) {
                     loadsByTile
                             .computeIfAbsent(ZoneKeys.getTile(load.getZone()), _ -> new ArrayList<>())
-                            .add(load.toBuilder()
-                                    .setUtilization(computeUtilization(load, report))
-                                    .build());
+                            .add(load);
                 }
             }
         }
-    }
-
-    /**
-     * A tick uses all cores of its node, so dividing a zone helps only if it takes most of them, or if it lags on a node that
-     * has none left.
-     */
-    private static double computeUtilization(ZoneLoad load, NodeReport report) {
-        int coreCount = load.getLagging() && report.getOverloaded()
-                ? 1
-                : Math.max(1, report.getMember().getCoreCount());
-        return Math.max(load.getUtilization(), load.getUsedCores()) / coreCount;
     }
 
     /** Counts the queries that an evaluator serves or shadows. */
@@ -114,34 +98,8 @@ final class ZoneActivity {
         return getLoads(tile).stream().anyMatch(ZoneLoad::getDense);
     }
 
-    double sumUtilization(Tile tile) {
-        return sumPerEvaluator(getLoads(tile), ZoneLoad::getUtilization);
-    }
-
-    /** Adds up the shards and selectors in {@code loads}, each with the mean of its evaluators. */
-    static double sumPerEvaluator(List<ZoneLoad> loads, ToDoubleFunction<ZoneLoad> getValue) {
-        return loads.stream()
-                .collect(Collectors.groupingBy(
-                        ZoneLoad::getZone, LinkedHashMap::new, Collectors.averagingDouble(getValue)))
-                .values()
-                .stream()
-                .mapToDouble(Double::doubleValue)
-                .sum();
-    }
-
     void limitWarmChanges(int changeCount) {
         remainingWarmChangeCount = changeCount;
-    }
-
-    /** Returns the mean utilization of the zones outside {@code tile} that have queries, or 0 if there are none. */
-    double computeUtilizationElsewhere(Tile tile) {
-        return loadsByTile.entrySet().stream()
-                .filter(entry -> !entry.getKey().equals(tile))
-                .flatMap(entry -> entry.getValue().stream())
-                .filter(load -> countQueries(load) > 0)
-                .mapToDouble(ZoneLoad::getUtilization)
-                .average()
-                .orElse(0);
     }
 
     /** Warming a successor repeats a zone's whole load, so only a few warm zones change at a time. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** One round of placing the evaluators of the planned zone map, with as few moves as possible. */
@@ -39,16 +40,16 @@ final class ZoneBalancer {
     void placeNewShards(int replicaCount) {
         List<Shard> newShards =
                 shards.stream().filter(shard -> shard.evaluatorIds().isEmpty()).toList();
-        for (Shard shard : newShards) {
-            table.addEvaluator(shard, selectRequiredNode(shard).orElseThrow());
-            if (replicaCount > 1) {
-                table.selectNode(
-                                shard,
-                                shard.evaluatorIds(),
-                                nodeId -> coordinators.hasHeadroom(nodeId, shard.cores())
-                                        && (!shard.isWarm() || coordinators.canLoadZone(nodeId)))
-                        .ifPresent(nodeId -> table.addEvaluator(shard, nodeId));
-            }
+        newShards.forEach(
+                shard -> table.startEvaluator(shard, selectRequiredNode(shard).orElseThrow()));
+        if (replicaCount > 1) {
+            newShards.forEach(shard -> table.selectNode(
+                            shard,
+                            shard.evaluatorIds(),
+                            nodeId -> coordinators.hasRoom(nodeId, shard.cores())
+                                    && (!shard.isWarm()
+                                            || (coordinators.isSteady() && coordinators.canLoadZone(nodeId))))
+                    .ifPresent(nodeId -> table.startEvaluator(shard, nodeId)));
         }
         shards.removeIf(shard -> shard.isWarm() && newShards.contains(shard));
     }
@@ -66,7 +67,7 @@ final class ZoneBalancer {
                 }
                 Optional<Integer> targetId = isRequired
                         ? selectRequiredNode(shard)
-                        : table.selectNode(shard, keptIds, id -> coordinators.hasHeadroom(id, shard.cores()));
+                        : table.selectNode(shard, keptIds, id -> coordinators.hasRoom(id, shard.cores()));
                 if (targetId.isPresent()) {
                     table.moveEvaluator(shard, nodeId, targetId.get());
                 } else if (!shard.isWarm() || activity.canServe(shard.zone(), keptIds.getFirst())) {
@@ -88,6 +89,43 @@ final class ZoneBalancer {
         }
     }
 
+    /**
+     * Moves one evaluator from each node that lacks cores to a node on another host that has room for it. An overloaded node
+     * sheds the evaluators that have a twin instead.
+     */
+    void relieveNodes() {
+        List<Integer> sourceIds = coordinators.getAssignableIds().stream()
+                .filter(nodeId -> coordinators.lacksCores(nodeId, table.getCores(nodeId)))
+                .sorted(Comparator.comparingDouble(nodeId -> coordinators.getCapacity(nodeId) - table.getCores(nodeId)))
+                .toList();
+        for (int sourceId : sourceIds) {
+            double excessCores = table.getCores(sourceId) - coordinators.computeWorkLimit(sourceId);
+            shards.stream()
+                    .filter(shard -> excessCores > 0
+                            && !coordinators.isNegligible(sourceId, shard.cores())
+                            && shard.evaluatorIds().contains(sourceId)
+                            && (shard.evaluatorIds().size() == 1
+                                    || (coordinators.isSteady() && !coordinators.isOverloaded(sourceId))))
+                    .sorted(ShardTable.orderByFit(excessCores))
+                    .flatMap(shard -> findRelief(shard, sourceId).stream())
+                    .findFirst()
+                    .filter(this::tryMove)
+                    .ifPresent(_ -> coordinators.startBackoff(sourceId));
+        }
+    }
+
+    private Optional<Move> findRelief(Shard shard, int sourceId) {
+        List<Integer> keptIds = shard.listOtherIds(sourceId);
+        return table.selectNode(
+                        shard,
+                        keptIds,
+                        nodeId -> coordinators.hasRoom(nodeId, shard.cores())
+                                && coordinators.mayStartLoading(nodeId)
+                                && !coordinators.getHost(nodeId).equals(coordinators.getHost(sourceId)))
+                .filter(nodeId -> isInOneLane(shard) || !table.sharesLane(nodeId, keptIds))
+                .map(targetId -> new Move(shard, sourceId, targetId));
+    }
+
     /** Cold shards move first. Light ones stay, because sampling noise in the loads exceeds their weight. */
     void balanceEvaluators() {
         shards.removeIf(shard -> shard.weight() < ShardTable.BASE_WEIGHT && !isInOneLane(shard));
@@ -104,15 +142,17 @@ final class ZoneBalancer {
     }
 
     private Optional<Integer> selectRequiredNode(Shard shard) {
-        return table.selectNode(shard, List.of(), nodeId -> !shard.isWarm() || coordinators.canLoadZone(nodeId))
+        IntPredicate canLoad = nodeId -> !shard.isWarm() || coordinators.canLoadZone(nodeId);
+        return table.selectNode(shard, List.of(), canLoad.and(nodeId -> coordinators.hasRoom(nodeId, shard.cores())))
+                .or(() -> table.selectNode(shard, List.of(), canLoad))
                 .or(() -> table.selectNode(shard, List.of(), coordinators::hasMemoryForSuccessors))
                 .or(() -> table.selectNode(shard, List.of(), _ -> true));
     }
 
     private Optional<Move> findMove(Shard shard, int sourceId) {
         return table.selectNode(
-                        shard, shard.listOtherIds(sourceId), nodeId -> coordinators.hasHeadroom(nodeId, shard.cores()))
-                .filter(nodeId -> !shard.isWarm() || coordinators.acceptsOptionalZone(nodeId, shard.cores()))
+                        shard, shard.listOtherIds(sourceId), nodeId -> coordinators.hasRoom(nodeId, shard.cores()))
+                .filter(nodeId -> !shard.isWarm() || coordinators.mayRebalance(nodeId))
                 .map(targetId -> new Move(shard, sourceId, targetId));
     }
 
@@ -137,11 +177,8 @@ final class ZoneBalancer {
 
     @CanIgnoreReturnValue
     private boolean tryMove(Move move) {
-        if (move.shard().isWarm()) {
-            if (!activity.tryReserveChange(move.shard().getTile())) {
-                return false;
-            }
-            coordinators.recordLoading(move.targetId());
+        if (!activity.tryReserveChange(move.shard().getTile())) {
+            return false;
         }
         table.moveEvaluator(move.shard(), move.sourceId(), move.targetId());
         shards.remove(move.shard());

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One round of zone planning. Evaluators are dropped, reordered and restored in the current map. Every other change, be it a
@@ -30,8 +31,7 @@ final class ZonePlanner {
     private final Observation observation;
     private final ControlPolicy policy;
     private final History history;
-    private final OverloadTracker overloads;
-    private final ZoneWork work;
+    private final CpuModel cpu;
     private final Coordinators coordinators;
     private final ZoneActivity activity;
 
@@ -42,14 +42,13 @@ final class ZonePlanner {
             History history,
             MovePacer pacer,
             OverloadTracker overloads,
-            ZoneWork work) {
+            CpuModel cpu) {
         this.view = new StateView(state);
         this.observation = observation;
         this.policy = policy;
         this.history = history;
-        this.overloads = overloads;
-        this.work = work;
-        coordinators = new Coordinators(view, observation, history, pacer, overloads);
+        this.cpu = cpu;
+        coordinators = new Coordinators(view, observation, history, pacer, overloads, cpu);
         activity = new ZoneActivity(view, observation);
     }
 
@@ -58,7 +57,7 @@ final class ZonePlanner {
         if (coordinators.getAssignableIds().isEmpty()) {
             return buildState(view.getZoneMap(), List.of());
         }
-        work.recordLoads(view.getZoneMap(), activity, observation.getNowMs());
+        cpu.recordReports(view, observation);
         Map<Boolean, List<ZoneChange>> changesByReadiness = listStartedChanges().stream()
                 .filter(change -> !isAbandoned(change))
                 .collect(Collectors.partitioningBy(
@@ -71,6 +70,7 @@ final class ZonePlanner {
         ZoneSize size = ZoneSize.selectSize(policy, view.getState(), samples.sumWeights());
 
         KdTree activated = ZoneChange.applyChanges(view.getZoneMap(), changesByReadiness.getOrDefault(true, List.of()));
+        recordEvaluators(activated, ZoneChange.applyChanges(activated, pendingChanges));
         KdTree current = planRedundancy(createTable(activated, activated, samples, size), isEditable);
         KdTree next = ZoneChange.applyChanges(current, pendingChanges);
         if (trucks.isPresent()) {
@@ -83,6 +83,7 @@ final class ZonePlanner {
         balancer.evacuateEvaluators();
         if (trucks.isPresent()) {
             balancer.moveShardsWithoutMemory();
+            balancer.relieveNodes();
             balancer.balanceEvaluators();
         }
         return buildState(current, ZoneChange.findChanges(current, table.buildMap()));
@@ -95,12 +96,23 @@ final class ZonePlanner {
                 : ZoneChange.findChanges(view.getZoneMap(), KdTree.decode(state.getNextZonesList()));
     }
 
+    private void recordEvaluators(KdTree current, KdTree next) {
+        coordinators.recordEvaluators(
+                Stream.of(current, next)
+                        .flatMap(zones -> StateView.listEvaluators(zones.getLeaves()).stream())
+                        .distinct()
+                        .filter(evaluator -> activity.isWarm(ZoneKeys.getTile(evaluator.getZone()))
+                                || view.getState().getWarmingZonesList().contains(evaluator))
+                        .toList(),
+                evaluator -> activity.canServe(evaluator.getZone(), evaluator.getNodeId()));
+    }
+
     private ShardTable createTable(KdTree zones, KdTree current, Samples trucks, ZoneSize size) {
         List<Tile> warmTiles = current.getLeaves().stream()
                 .map(Leaf::tile)
                 .filter(activity::isWarm)
                 .toList();
-        return new ShardTable(zones, coordinators, warmTiles, work, trucks, size.truckLimit());
+        return new ShardTable(zones, coordinators, warmTiles, trucks, size.truckLimit());
     }
 
     private KdTree planRedundancy(ShardTable table, Predicate<Tile> isEditable) {
@@ -109,8 +121,7 @@ final class ZonePlanner {
                 zone -> view.findRoute(zone).map(ZoneRoute::nodeIds).orElse(List.of()));
         planner.orderEvaluators();
         planner.removeSurplusEvaluators(policy.getZoneReplicas());
-        planner.removeOversizedEvaluators();
-        planner.shedEvaluators(overloads);
+        new EvaluatorShedder(table, coordinators, activity).shedEvaluators();
         if (policy.getZoneReplicas() > 1) {
             planner.addMissingEvaluators(isEditable);
             planner.balanceOrder();
@@ -120,15 +131,20 @@ final class ZonePlanner {
 
     /** An evacuation that lacks memory ends only if it has another target, because the next round would otherwise repeat it. */
     private boolean isAbandoned(ZoneChange change) {
-        boolean hasAlternative = coordinators.getAssignableIds().stream().anyMatch(coordinators::hasMemoryForSuccessors)
-                || change.current().getLeaves().stream()
-                        .flatMap(leaf -> leaf.values().stream())
-                        .allMatch(coordinators::isAssignable);
+        boolean isOptional = change.current().getLeaves().stream()
+                .flatMap(leaf -> leaf.values().stream())
+                .allMatch(coordinators::isAssignable);
+        boolean hasAlternative =
+                isOptional || coordinators.getAssignableIds().stream().anyMatch(coordinators::hasMemoryForSuccessors);
+        boolean isMove = change.next() instanceof Leaf next
+                && change.current() instanceof Leaf current
+                && next.values().size() == current.values().size();
         boolean isAbandoned = false;
         for (ZoneAssignment successor : change.listSuccessors(activity)) {
             int nodeId = successor.getNodeId();
             boolean isLoading = !activity.isReady(successor);
             isAbandoned |= !coordinators.isAssignable(nodeId)
+                    || (isMove && isOptional && coordinators.isOverloaded(nodeId))
                     || (isLoading && hasAlternative && coordinators.lacksMemory(nodeId));
             if (history.hasPersisted(new WarmingKey(successor), isLoading, WARMING_TIMEOUT_MS)) {
                 history.hasPersisted(new WarmingKey(successor), false, WARMING_TIMEOUT_MS);
@@ -146,7 +162,7 @@ final class ZonePlanner {
                 .flatMap(change -> change.listSuccessors(activity).stream())
                 .toList();
         // The cooldown starts when the queries move, at the end of the change.
-        successors.forEach(successor -> coordinators.recordLoading(successor.getNodeId()));
+        successors.forEach(successor -> coordinators.startCooldown(successor.getNodeId()));
         return view.getState().toBuilder()
                 .setZoneReplicaCount(policy.getZoneReplicas())
                 .clearZones()

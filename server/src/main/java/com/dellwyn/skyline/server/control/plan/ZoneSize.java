@@ -20,10 +20,14 @@ record ZoneSize(int truckLimit, boolean isCountFitted) {
     private static final int MAX_TRUCK_LIMIT = 150_000;
     private static final int TRUCKS_PER_CORE = 37_500;
 
+    /** With fewer, one evaluator more or one that is twice as costly saturates a node while the others idle. */
+    private static final int EVALUATORS_PER_NODE = 4;
+
     /** A zone may take 30% of a heap, and has two to three candidates of about 1 KB for each truck in its tile. */
     private static final long HEAP_BYTES_PER_TRUCK = 20_000;
 
     /**
+     * Lowers the default limit until each coordinator has {@link #EVALUATORS_PER_NODE} evaluators.
      * Raises the limit, to less than twice its value, so that a pool of one-core coordinators that cannot grow has equally
      * many zones on each. A node with one zone more than the others would saturate first.
      */
@@ -33,7 +37,12 @@ record ZoneSize(int truckLimit, boolean isCountFitted) {
                 .toList();
         int limit = policy.hasZoneTruckLimit() ? policy.getZoneTruckLimit() : computeDefaultLimit(coordinators);
         if (!state.getDivided() || StateView.computeMedianCoreCount(state) != 1 || RolePlanner.hasSpare(state)) {
-            return new ZoneSize(limit, false);
+            double evenLimit = truckCount
+                    * policy.getZoneReplicas()
+                    / (ZoneResizer.NEW_ZONE_SHARE_OF_LIMIT * EVALUATORS_PER_NODE * Math.max(1, coordinators.size()));
+            return policy.hasZoneTruckLimit() || evenLimit >= limit
+                    ? new ZoneSize(limit, false)
+                    : new ZoneSize(Math.max(MIN_TRUCK_LIMIT, (int) evenLimit + 1), evenLimit > MIN_TRUCK_LIMIT);
         }
         double limitPerNode = truckCount / (ZoneResizer.NEW_ZONE_SHARE_OF_LIMIT * Math.max(1, coordinators.size()));
         int zonesPerNode = (int) (limitPerNode / limit);

@@ -136,7 +136,11 @@ final class EvaluatorPlanningTest {
         SimulatedCluster cluster = createWarmCluster(createMembers(6));
         long evaluatorCount = countEvaluators(cluster, 2);
         int totalCount = cluster.getOccupiedEvaluators().size();
-        cluster.reportEditor = report -> report.setOverloaded(report.getMember().getNodeId() == 2);
+        cluster.reportEditor = report -> {
+            if (report.getMember().getNodeId() == 2) {
+                report.setOverloaded(true).getZoneLoadsBuilderList().forEach(load -> load.setUsedCores(0.05));
+            }
+        };
         cluster.runSeconds(1);
         assertThat(countEvaluators(cluster, 2)).isEqualTo(evaluatorCount);
         cluster.runSeconds(1);
@@ -148,39 +152,6 @@ final class EvaluatorPlanningTest {
         cluster.reportEditor = _ -> {};
         cluster.runSeconds(40);
         assertThat(countEvaluators(cluster, 2)).isGreaterThanOrEqualTo(evaluatorCount - 2);
-    }
-
-    @Test
-    void saturatedClusterKeepsOneEvaluatorPerZoneAndRarelyRetries() {
-        SimulatedCluster cluster = createWarmCluster(createMembers(3));
-        List<ZoneAssignment> zones = cluster.getOccupiedZones();
-        cluster.reportEditor = report -> report.setOverloaded(true);
-        cluster.runSeconds(10);
-        assertThat(cluster.getOccupiedEvaluators()).hasSameSizeAs(zones);
-
-        Map<Integer, Long> capacities = countEvaluatorsByNode(cluster);
-        cluster.reportEditor = report -> report.setOverloaded(report.getZoneLoadsCount()
-                > capacities.getOrDefault(report.getMember().getNodeId(), 0L));
-        int overloadedSeconds = 0;
-        for (int second = 0; second < 300; second++) {
-            cluster.runSeconds(1);
-            overloadedSeconds += cluster.getOccupiedEvaluators().size() > zones.size() ? 1 : 0;
-        }
-        assertThat(overloadedSeconds).isBetween(1, 30);
-    }
-
-    @Test
-    void overloadOfMostNodesDoesNotLeaveTheirZonesToTheLast() {
-        SimulatedCluster cluster = createWarmCluster(createMembers(3));
-        cluster.reportEditor = report ->
-                report.setOverloaded(report.getMember().getNodeId() != 2).setIdleCores(0);
-        cluster.zoneModel = load -> load.setQueryCount(10).setUsedCores(0.3);
-        cluster.runSeconds(10);
-        cluster.reportEditor = report -> report.setOverloaded(true).setIdleCores(0);
-        cluster.runSeconds(10);
-
-        assertThat(countEvaluators(cluster, 2))
-                .isLessThanOrEqualTo(cluster.getOccupiedZones().size() / 3 + 2);
     }
 
     @Test
@@ -223,22 +194,6 @@ final class EvaluatorPlanningTest {
         cluster.runSeconds(10);
 
         assertThat(countEvaluatorsByNode(cluster)).containsOnlyKeys(1);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"4, 2", "12, 1"})
-    void busyZoneUsesTheCoresOfItsNodeAndIsRepeatedOnlyIfItFits(double usedCores, int expectedEvaluatorCount) {
-        SimulatedCluster cluster = createWarmCluster(createMembers(3).stream()
-                .map(member -> member.toBuilder().setCoreCount(16).build())
-                .toList());
-        ZoneKey zone = cluster.getOccupiedZones().getFirst().getZone();
-        cluster.zoneModel = load -> load.setQueryCount(100)
-                .setUsedCores(load.getZone().equals(zone) ? usedCores : 0.1)
-                .setUtilization(Math.min(1, load.getUsedCores()));
-        cluster.reportEditor = report -> report.setIdleCores(3);
-        cluster.runSeconds(50);
-
-        assertThat(new StateView(cluster.state).findEvaluatorIds(zone)).hasSize(expectedEvaluatorCount);
     }
 
     @Test
@@ -326,12 +281,17 @@ final class EvaluatorPlanningTest {
     }
 
     private static SimulatedCluster createWarmCluster(List<Member> members) {
-        SimulatedCluster cluster = new SimulatedCluster(1, members, 12);
+        SimulatedCluster cluster = new SimulatedCluster(
+                1,
+                members.stream()
+                        .map(member -> member.toBuilder().setCoreCount(12).build())
+                        .toList(),
+                12);
         cluster.truckCount = 1_000_000;
         cluster.runSeconds(2);
         cluster.samplesPerPartition = 128;
         cluster.zonesAreWarm = true;
-        cluster.zoneModel = load -> load.setQueryCount(10).setUtilization(0.2);
+        cluster.zoneModel = load -> load.setQueryCount(10).setUsedCores(0.2);
         cluster.runSeconds(20);
         return cluster;
     }

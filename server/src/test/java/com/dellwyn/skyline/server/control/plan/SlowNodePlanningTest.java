@@ -32,7 +32,7 @@ final class SlowNodePlanningTest {
         cluster.samplesPerPartition = 32;
         cluster.runSeconds(30);
         cluster.zonesAreWarm = true;
-        cluster.zoneModel = load -> load.setQueryCount(10).setUtilization(0.2);
+        cluster.zoneModel = load -> load.setQueryCount(10).setUsedCores(0.2);
         cluster.runSeconds(60);
     }
 
@@ -123,7 +123,7 @@ final class SlowNodePlanningTest {
         cluster.reportEditor = report -> {
             if (report.getMember().getNodeId() == 2) {
                 report.getZoneLoadsBuilderList()
-                        .forEach(load -> load.setLagging(true).setUtilization(0.55));
+                        .forEach(load -> load.setLagging(true).setUsedCores(0.55));
             }
         };
 

@@ -167,7 +167,7 @@ final class ZoneMemoryPlanningTest {
                 ? load.setQueryCount(1000)
                         .addPickupLatE7(dock.getLatE7())
                         .addPickupLonE7(dock.getLonE7())
-                        .setUtilization(1)
+                        .setUsedCores(1)
                         .setLagging(true)
                 : load;
         Set<Integer> targetIds = new HashSet<>();

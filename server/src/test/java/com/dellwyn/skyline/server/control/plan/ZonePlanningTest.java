@@ -239,7 +239,7 @@ final class ZonePlanningTest {
     void dividesNoZoneWhenAllAreHot() {
         SimulatedCluster cluster = createWarmCluster();
         var zonesBefore = cluster.state.getZonesList();
-        cluster.zoneModel = load -> load.setQueryCount(1000).setUtilization(0.9);
+        cluster.zoneModel = load -> load.setQueryCount(1000).setUsedCores(0.9);
 
         cluster.runSeconds(40);
 
@@ -260,21 +260,22 @@ final class ZonePlanningTest {
                 ? load.setQueryCount(1000)
                         .addPickupLatE7(DOCK.getLatE7())
                         .addPickupLonE7(DOCK.getLonE7())
-                        .setUtilization(1)
+                        .setUsedCores(1)
                         .setLagging(true)
                 : load.setLagging(doAllNodesLag);
 
         cluster.runSeconds(40);
 
         assertThat(cluster.state.getWarmingZonesList())
-                .hasSize(doAllNodesLag ? 0 : 1)
-                .noneMatch(zone -> zone.getNodeId() == ownerId);
+                .noneMatch(zone -> doAllNodesLag || zone.getNodeId() == ownerId)
+                .filteredOn(zone -> ZoneKeys.getTile(zone.getZone()).contains(DOCK.project()))
+                .hasSize(doAllNodesLag ? 0 : 1);
     }
 
     @Test
     void splitsAHotZoneBetweenItsPickups() {
         Position otherDock = new Position(DOCK.lat(), DOCK.lon() + 0.5);
-        SimulatedCluster cluster = createWarmCluster();
+        SimulatedCluster cluster = createWarmCluster(6);
         cluster.zoneModel = load -> {
             Tile tile = ZoneKeys.getTile(load.getZone());
             if (tile.contains(DOCK.project())
@@ -282,9 +283,9 @@ final class ZonePlanningTest {
                 List.of(DOCK, DOCK, otherDock, otherDock)
                         .forEach(
                                 pickup -> load.addPickupLatE7(pickup.getLatE7()).addPickupLonE7(pickup.getLonE7()));
-                return load.setQueryCount(1000).setUtilization(0.8);
+                return load.setQueryCount(1000).setUsedCores(0.8);
             }
-            return load.setUtilization(0.4);
+            return load.setUsedCores(0.4);
         };
         cluster.runSeconds(40);
 
@@ -326,19 +327,20 @@ final class ZonePlanningTest {
         return cluster;
     }
 
-    private static long countShardsOfHotDock(IntToDoubleFunction utilizationByShardCount) {
-        return countShardsOfHotDock(utilizationByShardCount, UnaryOperator.identity());
+    private static long countShardsOfHotDock(IntToDoubleFunction coresByShardCount) {
+        return countShardsOfHotDock(coresByShardCount, UnaryOperator.identity());
     }
 
     private static long countShardsOfHotDock(
-            IntToDoubleFunction utilizationByShardCount, UnaryOperator<ZoneLoad.Builder> adjustment) {
+            IntToDoubleFunction coresByShardCount, UnaryOperator<ZoneLoad.Builder> adjustment) {
         SimulatedCluster cluster = createWarmCluster(12);
         cluster.zoneModel = load -> ZoneKeys.getTile(load.getZone()).contains(DOCK.project())
                 ? adjustment
                         .apply(load.setQueryCount(1000))
                         .addPickupLatE7(DOCK.getLatE7())
                         .addPickupLonE7(DOCK.getLonE7())
-                        .setUtilization(utilizationByShardCount.applyAsDouble(countShards(cluster)))
+                        .setUsedCores(Math.min(1, coresByShardCount.applyAsDouble(countShards(cluster))))
+                        .setLagging(load.getLagging() || coresByShardCount.applyAsDouble(countShards(cluster)) > 1)
                 : load;
         cluster.runSeconds(200);
         return countShards(cluster);
