@@ -78,6 +78,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Moving zones and leaders under load](rebalancing.md)
 - [Role pools](role-pools.md)
 - [Lanes, and the placement of two evaluators per zone](lanes-and-evaluators.md)
+- [Placement by CPU time](placement-by-cpu-time.md)
 - [Regions and zones that do not assume the US](regions-from-the-data.md)
 - [Adding partitions to a running cluster](adding-partitions.md)
 

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 public final class Planner {
     public static final int FORMAT_VERSION = 1;
 
+    private static final int MAX_ZONE_REPLICA_COUNT = 2;
     private static final int MIN_SHRUNKEN_MEMBER_COUNT = 2;
     private static final int MAX_SUPERSEDED_PROCESS_COUNT = 16;
     private static final int MAX_DRAINED_PROCESS_COUNT = 1000;
@@ -56,7 +57,7 @@ public final class Planner {
         int partitionCount = configuredCount > 0 ? configuredCount : InitialPlacement.selectPartitionCount(reporters);
         List<Member> members = LanePlanner.assignLanes(
                 new RolePlanner(reporters, founderIds, _ -> false, new ReplicaCapacity(List.of(), List.of()))
-                        .planRoles(false, partitionCount, 0, 1));
+                        .planRoles(false, partitionCount, 0, MAX_ZONE_REPLICA_COUNT));
         List<Integer> coordinatorIds = members.stream()
                 .filter(member -> Observation.isAssignable(member, Roles.COORDINATOR))
                 .map(Member::getNodeId)

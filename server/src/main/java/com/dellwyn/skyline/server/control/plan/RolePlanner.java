@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 /**
  * One round of dividing a large cluster into a <em>pool</em> of nodes per role, and spares. Messages grow with the pairs of
  * nodes that work together, and a node with one role has less code to compile. So a pool gets only the cores that its
- * load fills to about half. Pools never shrink. See journal/role-pools.md.
+ * load fills to about a third. Pools never shrink. See journal/role-pools.md.
  */
 final class RolePlanner {
     /** Up to this size, every node works in all its roles: the loss of a node would take a third of a pool. */
@@ -34,9 +34,7 @@ final class RolePlanner {
     private static final double ZONES_PER_PARTITION = 0.7;
     private static final double CORES_PER_ZONE = 1.1;
 
-    /** The pools of machines with this many cores get up to {@link #MAX_SURPLUS_RATIO} times those estimates. */
-    private static final int MIN_LARGE_CORE_COUNT = 4;
-
+    /** Pools get up to this many times those estimates, because machines differ in speed and growth under load comes late. */
     private static final double MAX_SURPLUS_RATIO = 1.5;
 
     /** A pool above this share of its cores for {@link #BUSY_DURATION_MS} grows by a quarter, since a failover needs the rest. */
@@ -132,14 +130,10 @@ final class RolePlanner {
         fillPool(Roles.COORDINATOR, (int) coordinatorCoreCount);
         // Second evaluators get only the nodes that remain.
         fillPool(Roles.COORDINATOR, (int) (zoneReplicaCount * demands[1]));
-        // Large machines are few, so their messages cost little, and a pool that grows under load grows too late.
-        if (members.stream().allMatch(member -> member.getCoreCount() >= MIN_LARGE_CORE_COUNT)) {
-            demands[1] *= zoneReplicaCount;
-            double surplusRatio =
-                    Math.min(MAX_SURPLUS_RATIO, availableCoreCount / (demands[0] + demands[1] + demands[2]));
-            for (int index = 0; index < demands.length; index++) {
-                fillPool(POOLED_ROLES.get(index), (int) (surplusRatio * demands[index]));
-            }
+        demands[1] *= zoneReplicaCount;
+        double surplusRatio = Math.min(MAX_SURPLUS_RATIO, availableCoreCount / (demands[0] + demands[1] + demands[2]));
+        for (int index = 0; index < demands.length; index++) {
+            fillPool(POOLED_ROLES.get(index), (int) (surplusRatio * demands[index]));
         }
         addPartitionMemory();
         return members;

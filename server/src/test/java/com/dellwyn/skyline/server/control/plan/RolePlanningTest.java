@@ -19,14 +19,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RolePlanningTest {
     @Test
     void moreMachinesAddNeitherZonesNorWorkingNodes() {
-        SimulatedCluster small = createLoadedCluster(150);
+        SimulatedCluster small = createLoadedCluster(250);
         SimulatedCluster large = createLoadedCluster(1000);
 
         assertThat(large.getOccupiedZones()).hasSameSizeAs(small.getOccupiedZones());
         for (String role : List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY)) {
             assertThat(listPool(large, role))
                     .hasSameSizeAs(listPool(small, role))
-                    .hasSizeBetween(20, role.equals(Roles.COORDINATOR) ? 70 : 35);
+                    .hasSizeBetween(30, role.equals(Roles.COORDINATOR) ? 105 : 39);
         }
         assertWorkIsInSeparatePools(large);
     }
@@ -44,6 +44,31 @@ final class RolePlanningTest {
     }
 
     @Test
+    void eachLargeCoordinatorGetsFourEvaluatorsBeforeTheLoad() {
+        List<Member> members = createMembers(60).stream()
+                .map(member -> member.toBuilder()
+                        .setCoreCount(8)
+                        .setHeapBytes(20L << 30)
+                        .build())
+                .toList();
+        SimulatedCluster cluster = new SimulatedCluster(
+                1,
+                members,
+                54,
+                SimulatedCluster.POLICY.toBuilder().clearZoneTruckLimit().build());
+        for (int step = 1; step <= 10; step++) {
+            cluster.truckCount = step * 500_000L;
+            cluster.runRound();
+        }
+        cluster.runSeconds(3);
+
+        assertThat(cluster.getOccupiedEvaluators().stream()
+                        .collect(Collectors.groupingBy(ZoneAssignment::getNodeId, Collectors.counting())))
+                .containsOnlyKeys(listPool(cluster, Roles.COORDINATOR))
+                .allSatisfy((_, count) -> assertThat(count).isBetween(3L, 5L));
+    }
+
+    @Test
     void placesEachSecondEvaluatorInAnotherSite() {
         SimulatedCluster cluster = createLoadedCluster(48);
         StateView view = new StateView(cluster.state);
@@ -58,7 +83,7 @@ final class RolePlanningTest {
 
     @Test
     void busyPoolGetsSparesUntilItsLoadFits() {
-        SimulatedCluster cluster = createLoadedCluster(150);
+        SimulatedCluster cluster = createLoadedCluster(250);
         int poolSize = listPool(cluster, Roles.PARTITION).size();
         int gatewayCount = listPool(cluster, Roles.GATEWAY).size();
         cluster.reportEditor = report -> {
@@ -67,7 +92,7 @@ final class RolePlanningTest {
         };
         cluster.runSeconds(45);
 
-        assertThat(listPool(cluster, Roles.PARTITION)).hasSize(poolSize * 5 / 4);
+        assertThat(listPool(cluster, Roles.PARTITION)).hasSize(Math.ceilDiv(poolSize * 5, 4));
         assertThat(listPool(cluster, Roles.GATEWAY)).hasSize(gatewayCount);
     }
 
