@@ -112,6 +112,22 @@ final class ConnectorsTest extends DeploymentFixture {
     }
 
     @Test
+    void updateWithItsOwnTimeLetsTheSinkCommitAnEarlierRemoval() throws Exception {
+        kafka.createConnector("timed", createSinkConfig("timed"));
+        long nowMs = System.currentTimeMillis();
+        String removal = "{\"remove\": true, \"observed_at_ms\": " + nowMs + "}";
+        try (KafkaProducer<String, String> producer = kafka.createProducer()) {
+            producer.send(new ProducerRecord<>("timed", 0, nowMs - 3_000, "untimed", (String) null))
+                    .get();
+            producer.send(new ProducerRecord<>("timed", 0, nowMs, "timed", removal))
+                    .get();
+        }
+
+        waitUntilAsserted(() -> assertThat(kafka.countCommittedRecords("timed")).isEqualTo(2));
+        kafka.callUntilAccepted("DELETE", "/connectors/timed", "");
+    }
+
+    @Test
     void tokenWithoutTheWriteScopeFailsTheTaskAndRejectsNoRecord() throws Exception {
         ObjectNode config = createSinkConfig("forbidden");
         config.put("skyline.token", config.get("skyline.token").asText().replace("write.token", "read.token"));
