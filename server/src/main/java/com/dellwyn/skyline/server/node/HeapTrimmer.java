@@ -35,8 +35,8 @@ final class HeapTrimmer {
     /** An idle node may be waiting for its load, which needs more memory. It shrinks after this many samples without growth. */
     private static final int IDLE_SAMPLE_COUNT = 600;
 
-    /** The free share of the heap after an expansion. */
-    private static final int EXPANDED_FREE_PERCENT = 50;
+    /** The free share of the heap after an expansion. Each moves the young generation to untouched pages, so they must be few. */
+    private static final int EXPANDED_FREE_PERCENT = 75;
 
     /** The free share of the heap after it has shrunk, which includes the young generation. */
     private static final int FREE_PERCENT = 11;
@@ -54,6 +54,8 @@ final class HeapTrimmer {
     private static final int NO_SHRINK_PERCENT = 100;
     private static final String FREE_PERCENT_FLAG = "MaxHeapFreeRatio";
     private static final String MIN_FREE_PERCENT_FLAG = "MinHeapFreeRatio";
+
+    private final long maxHeapByteCount;
 
     /** What is left beside the largest young generation. */
     private final long maxOldByteCount;
@@ -73,6 +75,7 @@ final class HeapTrimmer {
     private long shrunkOldByteCount = EXPANDED;
 
     HeapTrimmer(long maxHeapByteCount) {
+        this.maxHeapByteCount = maxHeapByteCount;
         maxOldByteCount = maxHeapByteCount * 3 / 4;
     }
 
@@ -117,9 +120,7 @@ final class HeapTrimmer {
         }
         minOldByteCount = Math.min(minOldByteCount, oldByteCount);
         shrunkHeapByteCount = Math.min(shrunkHeapByteCount, heapByteCount);
-        if (shrunkOldByteCount != EXPANDED
-                && heapByteCount - shrunkHeapByteCount >= MIN_GROWTH_BYTES
-                && oldByteCount - shrunkOldByteCount >= 3 * MIN_GROWTH_BYTES) {
+        if (needsExpansion(oldByteCount, heapByteCount)) {
             recordPeak(oldByteCount, collectionCount);
             shrunkOldByteCount = EXPANDED;
             minOldByteCount = oldByteCount;
@@ -141,6 +142,14 @@ final class HeapTrimmer {
             return Action.COLLECT;
         }
         return Action.NONE;
+    }
+
+    private boolean needsExpansion(long oldByteCount, long heapByteCount) {
+        if (shrunkOldByteCount == EXPANDED) {
+            return oldByteCount > heapByteCount / 2 && maxHeapByteCount - heapByteCount >= MIN_FREE_BYTES;
+        }
+        return heapByteCount - shrunkHeapByteCount >= MIN_GROWTH_BYTES
+                && oldByteCount - shrunkOldByteCount >= 3 * MIN_GROWTH_BYTES;
     }
 
     private void recordPeak(long oldByteCount, long collectionCount) {

@@ -54,13 +54,19 @@ class HeapTrimmerTest {
     }
 
     @Test
+    void expandsWhenTheOldGenerationFillsHalfOfTheInitialHeap() {
+        assertThat(selectActions(4096, 1900, 2100)).containsExactly(COLLECT, EXPAND);
+        assertThat(selectActions(8800, 3000, 5000)).containsExactly(COLLECT, COLLECT);
+    }
+
+    @Test
     void expandsOnceWhenTheLiveDataOutgrowsAShrunkHeap() {
         shrinkHeap();
 
         assertThat(selectActions(4500, 4000)).containsExactly(NONE);
         assertThat(selectActions(4700, 4200, 4000)).containsExactly(COLLECT, NONE);
         assertThat(selectActions(4900, 4400)).containsExactly(EXPAND);
-        assertThat(selectActions(8800, 4900, 4900, 4900, 4900)).containsExactly(COLLECT, NONE, NONE, SHRINK);
+        assertThat(selectActions(MAX_HEAP_MB, 4900, 4900, 4900, 4900)).containsExactly(COLLECT, NONE, NONE, SHRINK);
     }
 
     @Test
