@@ -33,6 +33,10 @@ public final class JvmOptions {
     private static final long MAX_YOUNG_MB = 384;
 
     private static final long MIN_ELASTIC_HEAP_MB = 1024;
+
+    /** The collector's tables take 2% of this in resident memory, whether it is used or not. */
+    private static final long INITIAL_HEAP_MB = 4096;
+
     private static final long MAX_HEAP_MB = 24 * 1024;
 
     /**
@@ -127,6 +131,9 @@ public final class JvmOptions {
                 "-XX:MetaspaceSize=192m",
                 // The JVM would discard the idle machine code that a failover needs. See journal/takeover.md.
                 "-XX:NmethodSweepActivity=0",
+                // Inlining large methods again into each caller takes 40% of the compiler's time, and gains no speed.
+                // See journal/cold-start.md.
+                "-XX:InlineSmallCode=500",
                 "-XX:+ExitOnOutOfMemoryError"));
         flags.addAll(CompilerDirectives.createFlags(coreCount, settings.getNodesPerMachine(), extraFlags));
         flags.addAll(VectorKernels.createFlags());
@@ -158,7 +165,7 @@ public final class JvmOptions {
         if (heapMb > MIN_ELASTIC_HEAP_MB && extraFlags.stream().noneMatch(HEAP_SIZING_FLAG.asPredicate())) {
             flags.addAll(ELASTIC_HEAP_FLAGS);
             // This follows -Xms, which then sets only the minimum.
-            flags.add("-XX:InitialHeapSize=" + heapMb + "m");
+            flags.add("-XX:InitialHeapSize=" + Math.min(heapMb, INITIAL_HEAP_MB) + "m");
             flags.add("-XX:NewSize=" + youngMb + "m");
         }
         return flags;
