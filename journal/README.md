@@ -43,6 +43,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Ticks on all free cores](parallel-ticks.md)
 - [Tick lengths, and other costs of the steady load](tick-lengths.md)
 - [Flushing at epochs](flush-at-epochs.md)
+- [Timers in series](timers-in-series.md)
 - [Ticks and placement on one-core machines](tick-schedule.md)
 - [Windows at the zone](windows.md)
 - [Filters by tags and carriers](query-filters.md)
@@ -108,6 +109,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [One window for write admission](write-admission.md)
 - [The burst window](burst-window.md)
 - [Overload and cold start](overload-and-cold-start.md)
+- [The first seconds of a load](cold-start.md)
 - [Overload budgets](overload-budgets.md)
 - [Collector, heap and zone loading](memory.md)
 - [Memory admission by reported bytes](memory-admission.md)
