@@ -3,8 +3,9 @@ package com.dellwyn.skyline.server.coordinator;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
+import com.dellwyn.skyline.server.proto.QueryDelta;
+import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
-import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.transport.BacklogBudget;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.google.common.collect.HashMultiset;
@@ -53,10 +54,7 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
         }
         for (QueryCommand command : commands.getCommandsList()) {
             if (command.hasOpen()) {
-                OpenQuery open = command.getOpen();
-                ZoneActor zone =
-                        zonesByQueryKey.computeIfAbsent(open.getQueryKey(), key -> acquireZone(open.getZone()));
-                zone.openQuery(sender, open);
+                openQuery(command.getOpen());
             } else if (command.hasDemoteQueryKey()) {
                 ZoneActor zone = zonesByQueryKey.get(command.getDemoteQueryKey());
                 if (zone != null) {
@@ -80,10 +78,24 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
         sender.close(Status.CANCELLED);
     }
 
-    private ZoneActor acquireZone(ZoneKey key) {
-        ZoneActor zone = zones.acquireZone(key);
-        usedZones.add(zone);
-        return zone;
+    private void openQuery(OpenQuery open) {
+        ZoneActor zone = zonesByQueryKey.get(open.getQueryKey());
+        if (zone == null) {
+            zone = open.getRequiresLiveZone()
+                    ? zones.tryAcquireLiveZone(open.getZone())
+                    : zones.acquireZone(open.getZone());
+            if (zone == null) {
+                QueryDelta.Builder notice =
+                        QueryDelta.newBuilder().setQueryKey(open.getQueryKey()).setDropped(true);
+                sender.send(ZoneFrames.newBuilder()
+                        .addFrames(ZoneFrame.newBuilder().addDeltas(notice))
+                        .build());
+                return;
+            }
+            zonesByQueryKey.put(open.getQueryKey(), zone);
+            usedZones.add(zone);
+        }
+        zone.openQuery(sender, open);
     }
 
     private void closeQuery(long queryKey, boolean isResumable) {

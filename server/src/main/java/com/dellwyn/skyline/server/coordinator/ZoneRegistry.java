@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The zones of one coordinator. A zone starts at its first use, and stays warm while it is assigned. Thread-safe. */
 final class ZoneRegistry {
@@ -65,6 +66,12 @@ final class ZoneRegistry {
         Entry entry = entries.computeIfAbsent(key, _ -> new Entry(new ZoneActor(key, shared)));
         entry.userCount++;
         return entry.actor;
+    }
+
+    /** The same, but returns null unless the zone is live. */
+    synchronized @Nullable ZoneActor tryAcquireLiveZone(ZoneKey key) {
+        Entry entry = entries.get(key);
+        return entry != null && entry.actor.getState() == ZoneState.LIVE ? acquireZone(key) : null;
     }
 
     synchronized void releaseZone(ZoneActor actor) {

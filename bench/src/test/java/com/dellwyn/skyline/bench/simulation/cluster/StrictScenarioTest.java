@@ -60,6 +60,11 @@ final class StrictScenarioTest {
     }
 
     @Test
+    void isolationAfterAZoneChangeResetsNoQuery() {
+        assertNoResets(6, Kind.ISOLATION, Option.INJECT_AT_ZONE_CHANGE);
+    }
+
+    @Test
     void slowGatewayListsEveryQuery() {
         for (long seed = 1; seed <= 3; seed++) {
             Violations violations = new Violations();

@@ -126,6 +126,7 @@ final class CoordinatorLink {
     void startSource(Opening opening, @Nullable ResumePoint resumePoint, OpeningWindow.Priority priority) {
         opening.resumePoint = resumePoint;
         opening.requestNanos = services.getMonotonicNs();
+        opening.faultNanos = opening.requestNanos;
         opening.window.enqueue(opening, priority);
         if (resumePoint != null && priority == OpeningWindow.Priority.BULK) {
             opening.window.assumeSmallAnswers();
@@ -350,6 +351,7 @@ final class CoordinatorLink {
     private void addOpenCommand(Opening opening) {
         OpenQuery.Builder command = requestLatestRevision(opening)
                 .setAcceptsBlocks(true)
+                .setRequiresLiveZone(opening.isOnFormerEvaluator)
                 .setWasAdmitted(opening.query.wasAdmitted())
                 .addAllMinCut(opening.query.getMinCut().toList());
         unansweredOpenings.add(opening);

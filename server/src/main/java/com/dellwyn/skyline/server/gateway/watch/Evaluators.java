@@ -41,6 +41,10 @@ final class Evaluators {
         return links.contains(opening.link) && opening.window.zone.equals(route.zone());
     }
 
+    boolean isOnRoute(ZoneKey zone, int nodeId) {
+        return route.zone().equals(zone) && route.evaluatorIds().contains(nodeId);
+    }
+
     /** Returns whether the evaluator on {@code link} is known to have loaded the zone, and no other is ahead of it. */
     boolean isCurrent(CoordinatorLink link) {
         ZoneProgress progress = link.getProgressByZone().get(route.zone());

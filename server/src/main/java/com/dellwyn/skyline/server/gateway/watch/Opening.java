@@ -29,6 +29,9 @@ final class Opening {
     /** Whether this source may be cut off from the cluster together with the gateway, while the other evaluator is not. */
     boolean mayBeIsolated;
 
+    /** Whether this source was opened on the evaluator that the client's token names, which has left the route. */
+    boolean isOnFormerEvaluator;
+
     /** The latest revision sent to the coordinator, or 0 while a new opening waits in its window. */
     int requestedRevision;
 
@@ -48,6 +51,9 @@ final class Opening {
 
     /** When this opening became the source. */
     long requestNanos;
+
+    /** When the previous source began to lack this evaluator's cuts, or else {@link #requestNanos}. */
+    long faultNanos;
 
     Opening(long key, Query query, CoordinatorLink link, OpeningWindow window) {
         this.key = key;

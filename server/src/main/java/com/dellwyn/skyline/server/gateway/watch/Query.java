@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ResumePoint;
 import com.dellwyn.skyline.server.proto.ResumeToken;
 import com.dellwyn.skyline.server.proto.WindowSummary;
+import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.util.ArrayList;
@@ -99,6 +100,9 @@ final class Query {
 
     private Cut heldCut = Cut.EMPTY;
 
+    /** The zone that has published that answer. If that was on an earlier stream, it is null once it has been tried. */
+    private @Nullable ZoneKey heldZone;
+
     /** The query at {@link #sentRevision}. */
     private @Nullable QueryDefinition sentDefinition;
 
@@ -129,6 +133,7 @@ final class Query {
         minCut = cut.uniteWith(minCut);
         if (token != null) {
             shardHash = token.getShardHash();
+            heldZone = token.hasZone() ? token.getZone() : null;
         }
     }
 
@@ -151,6 +156,18 @@ final class Query {
     /** Returns the node that has published the client's answer, or -1. */
     int getHeldEvaluatorId() {
         return heldToken != null && heldToken.hasEvaluatorNodeId() ? heldToken.getEvaluatorNodeId() : -1;
+    }
+
+    /** Returns, at most once, the zone that has published the answer of an earlier stream, if it can answer the latest revision. */
+    @Nullable
+    ZoneKey takeHeldZone() {
+        if (sentRevision > 0 || heldZone == null) {
+            return null;
+        }
+        ZoneKey zone =
+                heldZone.toBuilder().setSelector(definition.getZoneSelector()).build();
+        heldZone = null;
+        return definition.isAnsweredBy(zone) ? zone : null;
     }
 
     /** Returns the revision that the client holds from this stream, or 0. */
@@ -283,6 +300,10 @@ final class Query {
         Opening promoted = requireNonNull(shadow);
         Opening demoted = requireNonNull(source);
         ResumePoint point = findShadowPoint();
+        long lagNs = demoted.progress == null || promoted.progress == null
+                ? 0
+                : demoted.progress.measureLagNs(
+                        promoted.progress, session.getRuntime().getMonotonicNs());
         discardPendingChanges();
         closeShadow(nextShadow);
         source = promoted;
@@ -295,6 +316,7 @@ final class Query {
             demoted.link.removeOpening(demoted, false);
         }
         promoted.link.startSource(promoted, point == null ? createResumePoint() : point, priority);
+        promoted.faultNanos -= lagNs;
     }
 
     /** Closes all openings after the loss of the client, which can resume from either evaluator. */
@@ -351,12 +373,10 @@ final class Query {
         if (!cut.covers(minCut) || minCut.isForeignTo(cut) || opening.answeredRevision < sentRevision) {
             return false;
         }
-        // An isolated node can publish a cut or two that no other has. The client could not resume from those
-        // elsewhere.
+        // An isolated node can publish cuts that no other has, from which the client could not resume elsewhere.
         if (opening.mayBeIsolated
                 && nowNanos - opening.requestNanos < ISOLATION_HOLD_NANOS
-                && !requireNonNull(opening.progress).hasPassed(heldCut)
-                && !batch.getFreshness().isEveryPartitionConfirmedWithin(nowNanos - opening.requestNanos)) {
+                && !batch.getFreshness().isEveryPartitionConfirmedWithin(nowNanos - opening.faultNanos)) {
             return false;
         }
         if (sentRevision > 0 || nowNanos - firstDeltaNanos >= FIRST_ANSWER_HOLD_NANOS) {
@@ -377,6 +397,7 @@ final class Query {
         int digest = sentSummary == null ? 0 : sentSummary.getDigest();
         if (sentRevision != opening.answeredRevision
                 || getHeldEvaluatorId() != opening.link.nodeId
+                || !opening.window.zone.equals(heldZone)
                 || (sentSummary != null && digest != requireNonNull(heldToken).getWindowDigest())) {
             if (sentRevision != opening.answeredRevision) {
                 sentRevision = opening.answeredRevision;
@@ -388,8 +409,10 @@ final class Query {
                 }
                 routingDueNs = nowNanos;
             }
+            heldZone = opening.window.zone;
             heldToken = ResumeTokens.createToken(requireNonNull(sentDefinition), shardHash).toBuilder()
                     .setEvaluatorNodeId(opening.link.nodeId)
+                    .setZone(heldZone.toBuilder().clearSelector())
                     .setWindowDigest(digest)
                     .build();
             answer.setResumeToken(ResumeTokens.formatToken(heldToken));

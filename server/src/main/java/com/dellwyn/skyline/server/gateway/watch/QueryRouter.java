@@ -72,6 +72,7 @@ final class QueryRouter {
         Evaluators evaluators = findEvaluators(query);
         CoordinatorLink link = null;
         if (query.source == null) {
+            tryFormerEvaluator(query, evaluators, priority);
             link = evaluators.selectSourceLink(query.getHeldEvaluatorId());
         } else if (!canKeepSource(query.source, evaluators, nowNs)) {
             // The openings that close may be the only ones that show which evaluator is current.
@@ -162,6 +163,20 @@ final class QueryRouter {
         return new Evaluators(route, this::getLink);
     }
 
+    /** A client can lose its gateway just as its zone moves, splits or merges. Only the former evaluator then has its cut. */
+    private void tryFormerEvaluator(Query query, Evaluators evaluators, OpeningWindow.Priority priority) {
+        ZoneKey zone = query.takeHeldZone();
+        int nodeId = query.getHeldEvaluatorId();
+        if (zone != null
+                && !evaluators.isOnRoute(zone, nodeId)
+                && !services.views().get().isNodeDown(nodeId)
+                && !getLink(nodeId).hasFailed()) {
+            query.source = getLink(nodeId).addOpening(query, zone);
+            query.source.isOnFormerEvaluator = true;
+            query.source.link.startSource(query.source, query.createResumePoint(), priority);
+        }
+    }
+
     private void compareEvaluators() {
         ListMultimap<ZoneKey, ZoneProgress> evaluatorsByZone = ArrayListMultimap.create();
         links.values().forEach(link -> link.getProgressByZone().forEach(evaluatorsByZone::put));
@@ -179,6 +194,11 @@ final class QueryRouter {
     private static boolean canKeepSource(Opening source, Evaluators evaluators, long nowNs) {
         if (source.progress != null && (source.query.getSentRevision() > 0 || source.isCurrent())) {
             return evaluators.contains(source) || source.canAnswer(source.query.getDefinition());
+        }
+        if (source.isOnFormerEvaluator) {
+            return source.progress == null
+                    && source.canAnswer(source.query.getDefinition())
+                    && nowNs - source.requestNanos < FIRST_ANSWER_TIMEOUT_NS;
         }
         if (!evaluators.contains(source)) {
             return source.window.zone.equals(evaluators.getZone()) && evaluators.selectSourceLink(-1) == source.link;

@@ -40,8 +40,12 @@ final class ResumeTokens {
                 .build();
     }
 
+    /** Omits the zone if it does not fit, because a resumption rarely needs it. */
     static String formatToken(ResumeToken token) {
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
+        String text = Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
+        return text.length() > MAX_LENGTH && token.hasZone()
+                ? formatToken(token.toBuilder().clearZone().build())
+                : text;
     }
 
     /** Returns null for a token of another format version, and throws INVALID_ARGUMENT if {@code text} is no token. */

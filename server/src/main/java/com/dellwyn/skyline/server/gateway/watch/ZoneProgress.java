@@ -149,11 +149,6 @@ final class ZoneProgress {
         }
     }
 
-    /** Returns whether the evaluator has gone on for several cuts after {@code earlierCut}, which an isolated one cannot. */
-    boolean hasPassed(Cut earlierCut) {
-        return cuts.size() >= MIN_LAG_CUT_COUNT && !earlierCut.covers(cuts.get(cuts.size() - MIN_LAG_CUT_COUNT).cut);
-    }
-
     /** Returns how long this evaluator has lacked a cut of {@code other}, or 0 if that is too short to count as a lag. */
     long measureLagNs(ZoneProgress other, long nowNs) {
         int missingCount = 0;
