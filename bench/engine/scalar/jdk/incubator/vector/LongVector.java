@@ -64,6 +64,10 @@ public record LongVector(long lane) implements Vector<Long> {
         return new LongVector(lane * ((LongVector) other).lane);
     }
 
+    public LongVector min(Vector<Long> other) {
+        return new LongVector(Math.min(lane, ((LongVector) other).lane));
+    }
+
     public LongVector max(Vector<Long> other) {
         return new LongVector(Math.max(lane, ((LongVector) other).lane));
     }

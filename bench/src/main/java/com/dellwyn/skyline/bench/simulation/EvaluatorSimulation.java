@@ -60,7 +60,10 @@ public final class EvaluatorSimulation {
                         isDense ? pick(0, 0, 5_000) : 50_000,
                         0,
                         6_000,
-                        isDense ? pick(4, 40, 640) : 16);
+                        isDense ? pick(4, 40, 640) : 16,
+                        // Half of the seeds keep products, and some of those exceed the limit on their memory.
+                        seed % 8 < 4 ? Integer.MAX_VALUE : (int) (seed % 2),
+                        seed % 16 < 14 ? Integer.MAX_VALUE : 20_000);
         // The reverse order shows a task that depends on an earlier one, and the workers show a state that is not
         // merged.
         Parallelism parallelism = (taskCount, workerLimit, task) -> {

@@ -70,6 +70,14 @@ class PlantedFaultTest {
         unwatched proof ; zone/PartProver ; Math.max(unlistedSquaredChord, nearestDominated) ; Watch.NONE
         bound reused for a lower threshold ; zone/ProofEvaluator ; total < parameters.getCutoff() ; true
         large negligible share ; zone/PartProver ; NEGLIGIBLE_SHARE = 1e-13 ; NEGLIGIBLE_SHARE = 1e-4
+        kept product that misses an arrival ; zone/StoredAnswers ; else if (!isPublished ; else if (isPublished
+        complete lane after a lost watch ; zone/ProductUpdater ; products.hasLostWatch ? 0 ; false ? 0
+        lane trusted beyond its complete key ; zone/ProductUpdater ; kernel.liveKeys[lane] > block.keys[COMPLETE_KEY + lane] ; false
+        factor that a new lane never had ; zone/ProductUpdater ; loadRival(block, before, lanes) ; loadRival(block, before, block.usedLanes)
+        search that covers a distant lane ; zone/ProductExtender ; Math.max(disc.radius(), radius) ; disc.radius()
+        kept product that takes ties for dominance ; zone/DecodedFixes ; == criteria ? 1 : 0 ; == criteria ? 0 : 0
+        group with the cutoff of its last query ; zone/QueryGroup ; Math.min(cutoff, query.cutoff) ; query.cutoff
+        released truck without new proofs ; zone/ProductTable ; markReachedPairs(products.owner, products.part, tree, dirty) ; tree.hashCode()
         unmarked proof of a block ; zone/BlockProver ; fleet.getCertificates().markProof(part, copy, listIndex) ; copy.hashCode()
         unmarked proof of one pickup ; zone/PartProver ; bound < previousBound ; false
         lost witness that is no proof ; certificate/TileBlock ; margin < Curve.OVERLAP_MARGIN ? (int) mask : 0 ; 0
@@ -130,6 +138,16 @@ class PlantedFaultTest {
     void relocationSimulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
             throws Exception {
         assertFaultIsFound(EvaluatorSimulation.class, "runRelocationSeeds", fault, className, correctCode, faultyCode);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = ';', textBlock = """
+        group divided out like one truck ; zone/ProductUpdater ; |= TruckOwners.isGroup(rival) ; |= false
+        underflow taken for a product ; zone/ProductUpdater ; highLanes & kernel.inexactLanes ; highLanes & 0
+        """)
+    void keptProductsTestFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
+            throws Exception {
+        assertFaultIsFound(KeptProductsTest.class, "runSeeds", fault, className, correctCode, faultyCode);
     }
 
     private void assertFaultIsFound(

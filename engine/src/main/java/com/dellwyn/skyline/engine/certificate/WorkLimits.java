@@ -12,6 +12,8 @@ package com.dellwyn.skyline.engine.certificate;
  * @param minCloudPickupCount but only if a cluster of its fixes has this many different pickups within twice its radius
  * @param minOverlapFixCount all trucks around a pickup are delegated at once if the clouds that cover it have this many fixes, or fewer for a very low threshold
  * @param maxDenseRivalCount a delegated truck with more rivals near it lists only a sample of them
+ * @param minKeptFactorCount a truck keeps its products once a proof of it has taken this many factors
+ * @param maxKeptBytes but only while the zone's kept products take less memory than this
  */
 public record WorkLimits(
         int maxOverlapCount,
@@ -22,8 +24,11 @@ public record WorkLimits(
         int maxTruckWork,
         int minCloudPickupCount,
         int minOverlapFixCount,
-        int maxDenseRivalCount) {
-    public static final WorkLimits DEFAULT = new WorkLimits(8, 256, 2, 64, 48, 200_000, 192, 40_000, 640);
+        int maxDenseRivalCount,
+        int minKeptFactorCount,
+        int maxKeptBytes) {
+    public static final WorkLimits DEFAULT =
+            new WorkLimits(8, 256, 2, 64, 48, 200_000, 192, 40_000, 640, 12, 256 << 20);
 
     public WorkLimits withMinOverlapFixCount(int count) {
         return new WorkLimits(
@@ -35,6 +40,8 @@ public record WorkLimits(
                 maxTruckWork,
                 minCloudPickupCount,
                 count,
-                maxDenseRivalCount);
+                maxDenseRivalCount,
+                minKeptFactorCount,
+                maxKeptBytes);
     }
 }

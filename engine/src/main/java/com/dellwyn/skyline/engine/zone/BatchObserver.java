@@ -95,7 +95,7 @@ final class BatchObserver implements CertifiedFleet.Listener {
         verdictMap.applyRecords(verdictRecords);
         verdictRecords.clear();
         verdictRecords.trim(ZoneTrucks.MAX_RETAINED_COUNT);
-        unwatchedParts.forEach(stored.watches::removePart);
+        unwatchedParts.forEach(stored::endWatches);
         unwatchedParts.clear();
         stored.takePairs(dirty);
     }
@@ -111,7 +111,7 @@ final class BatchObserver implements CertifiedFleet.Listener {
     private void markWatches(int part, int rivalPart, boolean isPublished) {
         byte[] rival = owners.findTruck(parts.getOwner(rivalPart), isPublished, buffer);
         if (rival != null) {
-            stored.watches.markReached(part, parts.getOwner(part), rivalPart, rival, isPublished, dirty);
+            stored.markReached(part, rivalPart, rival, isPublished, dirty);
         }
     }
 }

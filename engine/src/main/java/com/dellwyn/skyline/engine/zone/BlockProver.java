@@ -16,6 +16,9 @@ final class BlockProver {
     final PickupBlock pickups = new PickupBlock();
     final BlockProbability probability = new BlockProbability(pickups);
 
+    /** The rivals that were applied since the caller last reset this. */
+    int factorCount;
+
     private final CertifiedFleet fleet;
     private final TruckOwners owners;
     private final PartTable parts;
@@ -76,6 +79,7 @@ final class BlockProver {
                 int rival = copy.getRivalSlot(listIndex);
                 int rivalOwner = parts.getOwner(rival);
                 if (rivalOwner != owner && tryAddOwner(rival, rivalOwner)) {
+                    factorCount++;
                     byte[] rivalTruck = owners.readTruck(rivalOwner, false, buffer);
                     openLanes &= ~probability.addRivals(rivalTruck, owners.getTruckCount(rivalOwner, false), openLanes);
                 }

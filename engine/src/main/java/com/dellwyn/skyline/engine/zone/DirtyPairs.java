@@ -1,7 +1,9 @@
 package com.dellwyn.skyline.engine.zone;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** The pairs of an owner and a query whose stored values a batch may have changed, as ranges of query indices. */
@@ -13,6 +15,9 @@ final class DirtyPairs {
 
     /** Each has the index of the owner, the first query index and the number of queries. */
     private final LongArrayList ranges = new LongArrayList();
+
+    /** Pairs of an owner with kept products and a rival that may have entered one of its discs. */
+    final IntArrayList arrivals = new IntArrayList();
 
     private long pairCount;
 
@@ -32,6 +37,16 @@ final class DirtyPairs {
         }
     }
 
+    /** Makes {@code owner} occur, even without a pair. */
+    void addOwner(int owner) {
+        pairCount += PickupBlock.WIDTH;
+        ranges.add((long) TruckOwners.convertToIndex(owner) << (FIRST_BITS + COUNT_BITS));
+    }
+
+    int getRangeCount() {
+        return ranges.size();
+    }
+
     void moveTo(DirtyPairs target) {
         target.ranges.addAll(ranges);
         target.pairCount += pairCount;
@@ -45,6 +60,16 @@ final class DirtyPairs {
                 .filter(position ->
                         position == 0 || position == ranges.size() || getOwner(position) != getOwner(position - 1))
                 .toArray();
+    }
+
+    /** Sets {@code result} to the distinct {@code queries} of the ranges at the positions [from, to), which must be ordered. */
+    void collectQueries(int from, int to, List<Query> queries, List<Query> result) {
+        result.clear();
+        for (int position = from, index = 0; position < to; position++) {
+            for (index = Math.max(index, getFirstQuery(position)); index < getEndQuery(position); index++) {
+                result.add(queries.get(index));
+            }
+        }
     }
 
     /** Returns the number of pairs, with repetitions. */
@@ -70,6 +95,8 @@ final class DirtyPairs {
 
     void clear() {
         pairCount = 0;
+        arrivals.clear();
+        arrivals.trim(RETAINED_CAPACITY);
         ranges.clear();
         ranges.trim(RETAINED_CAPACITY);
     }

@@ -7,7 +7,7 @@ public interface MemoryBudget {
     /**
      * The heap usage of a zone.
      *
-     * @param truckBytes candidates, indices and certificates
+     * @param truckBytes candidates, indices, certificates and kept products
      * @param queryBytes stored values, watches and dense proofs
      * @param batchBytes the pending changes of the current batch, with their encoded form
      */
@@ -27,6 +27,11 @@ public interface MemoryBudget {
      * added, so a later one must include an earlier one that no usage has followed.
      */
     default void reserveBytes(long byteCount) {}
+
+    /** Returns how much the zone may use for state that only saves time. It releases such state if that exceeds the result by half. */
+    default long getCacheLimitBytes() {
+        return Long.MAX_VALUE;
+    }
 
     /** Reserves {@code otherBytes} and one array of {@code arrayBytes}, which needs contiguous memory. */
     default void reserveArray(long arrayBytes, long otherBytes) {

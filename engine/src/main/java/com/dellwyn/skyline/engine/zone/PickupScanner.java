@@ -41,7 +41,8 @@ final class PickupScanner {
     private final PartTable parts;
     private final VerdictMap verdictMap;
     private final Evaluator evaluator;
-    private final ProofEvaluator proofs;
+    private final StoredAnswers stored;
+    private final int worker;
     private final DenseDelegate dense;
     private final AnswerWriter writer;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -62,7 +63,8 @@ final class PickupScanner {
             TruckOwners owners,
             PartTable parts,
             VerdictMap verdictMap,
-            ProofEvaluator proofs,
+            StoredAnswers stored,
+            int worker,
             DenseDelegate dense,
             WorkMeter meter) {
         this.dense = dense;
@@ -71,7 +73,8 @@ final class PickupScanner {
         this.owners = owners;
         this.parts = parts;
         this.verdictMap = verdictMap;
-        this.proofs = proofs;
+        this.stored = stored;
+        this.worker = worker;
         certificates = fleet.getCertificates();
         evaluator = new Evaluator(owners, parts, meter);
         writer = new AnswerWriter(trucks);
@@ -93,7 +96,7 @@ final class PickupScanner {
             Verdict verdictBefore = Verdict.fromOrdinal(verdicts.getInt(2 * position));
             Verdict verdictAfter = Verdict.fromOrdinal(verdicts.getInt(2 * position + 1));
             if (verdictBefore == Verdict.UNDECIDED || verdictAfter == Verdict.UNDECIDED) {
-                certificates.load(slots.getInt(position), certificate);
+                certificates.view(slots.getInt(position), certificate);
             }
             double valueBefore = evaluator.evaluate(owner, false, certificate, verdictBefore, origin);
             double valueAfter = evaluator.evaluate(owner, false, certificate, verdictAfter, parameters);
@@ -101,6 +104,7 @@ final class PickupScanner {
                 sendChange(query, owner, valueAfter);
             }
         }
+        certificate.releaseView();
         sendStoredDifference(origin, query);
         completeChanges(query);
     }
@@ -154,11 +158,12 @@ final class PickupScanner {
             int owner = selectedOwners.getInt(position);
             Verdict verdict = Verdict.fromOrdinal(verdicts.getInt(position));
             if (verdict == Verdict.UNDECIDED) {
-                certificates.load(part, certificate);
+                certificates.view(part, certificate);
             }
             double value = evaluator.evaluate(owner, false, certificate, verdict, parameters);
             visitor.visitOwner(owner, table.getCriteria(part), table.getBall(part), value);
         }
+        certificate.releaseView();
     }
 
     private void selectStoredParts(Query query) {
@@ -203,8 +208,7 @@ final class PickupScanner {
             trucks.current.prefetch(prefetcher, selectedOwners, position, ZoneTrucks.TRUCK_PREFETCH_BYTES);
             int owner = selectedOwners.getInt(position);
             if (position == 0 || owner != selectedOwners.getInt(position - 1)) {
-                proofs.loadOwner(owner);
-                double value = proofs.evaluate(query);
+                double value = stored.evaluatePair(worker, owner, query);
                 if (StoredAnswers.isChange(query.storedValues.get(owner), value)
                         || (value > 0 && requiresResend(origin, query.parameters, value))) {
                     query.storeValue(owner, value);

@@ -98,7 +98,7 @@ final class Probability {
     }
 
     /** Unlike {@link Math#pow}, repeated squaring gives the same bits on each call. */
-    private static double raiseToPower(double base, int exponent) {
+    static double raiseToPower(double base, int exponent) {
         double power = 1;
         double square = base;
         for (int rest = exponent; rest != 0; rest >>>= 1) {

@@ -54,6 +54,7 @@ final class ProofEvaluator {
     private final long[] liveSquaredChords = new long[TruckRecord.MAX_FIX_COUNT];
     private final int[][] unlistedRivals = new int[TruckRecord.MAX_FIX_COUNT][];
     private int loadedOwner;
+    private int blockCount;
     private byte[] truck = buffer;
 
     /** The last evaluation of the loaded owner, whose total is exact unless it is below the cutoff of those parameters. */
@@ -81,6 +82,9 @@ final class ProofEvaluator {
         loadedOwner = owner;
         ownParts.clear();
         lastParameters = null;
+        blockCount = 0;
+        block.factorCount = 0;
+        prover.factorCount = 0;
         int firstPart = parts.getFirstPart(owner);
         if (firstPart == PartTable.NONE || fleet.isSufficient(firstPart)) {
             return;
@@ -137,6 +141,11 @@ final class ProofEvaluator {
         }
     }
 
+    /** Returns the mean number of factors for a block of pickups, since {@link #loadOwner}. */
+    int countFactorsPerBlock() {
+        return (block.factorCount + prover.factorCount) / Math.max(1, blockCount);
+    }
+
     /** Returns the probability of the loaded owner if it is a member of {@code query}, and otherwise 0. */
     double evaluate(Query query) {
         return evaluate(query, NO_LANE);
@@ -144,6 +153,7 @@ final class ProofEvaluator {
 
     /** Fills the block with queries from index {@code first} on. A lane whose bounds reach its cutoff has all listed rivals. */
     private void boundBlock(List<Query> queries, int first) {
+        blockCount++;
         block.pickups.clear();
         queryLanes.clear();
         for (int index = first, lane;

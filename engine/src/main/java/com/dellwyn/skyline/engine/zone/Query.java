@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.dense.DenseQuery;
 import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.model.Criteria;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Objects;
@@ -27,6 +28,10 @@ public final class Query {
     /** Null while the query is not open. */
     @Nullable
     DenseQuery dense;
+
+    /** Null unless the query has been scanned with its current parameters. */
+    @Nullable
+    QueryGroup group;
 
     QueryParameters parameters;
 
@@ -71,6 +76,15 @@ public final class Query {
         Watch previous = watch == null ? watchesByPart.remove(part) : watchesByPart.put(part, watch);
         watchBytes += (watch == null ? 0L : watch.byteCount) - (previous == null ? 0 : previous.byteCount);
         return previous;
+    }
+
+    QueryGroup getGroup() {
+        return Objects.requireNonNull(group);
+    }
+
+    /** Returns {@code probability} if that makes a truck with {@code criteria} a tracked truck of this query, and otherwise 0. */
+    double selectValue(long criteria, double probability) {
+        return probability >= cutoff && Criteria.isNoWorse(criteria, parameters.worstCriteria()) ? probability : 0;
     }
 
     boolean isOpen() {

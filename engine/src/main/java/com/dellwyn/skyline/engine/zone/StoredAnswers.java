@@ -3,15 +3,25 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.PerWorker;
+import com.dellwyn.skyline.engine.certificate.Verdict;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Keeps the entries of the owners whose certificates are not sufficient: split clouds, and trucks with too many rivals to
- * list. Their earlier values cannot be computed again, so each query stores them.
+ * list. Their earlier values cannot be computed again, so each query stores them. A {@link ProofEvaluator} computes a value
+ * from scratch, unless the {@link ProductTable} keeps the truck's products.
  */
 final class StoredAnswers {
     /** Above the error of a proof, and far below the tolerance of an answer. */
@@ -24,12 +34,38 @@ final class StoredAnswers {
 
     private record Change(Query query, int owner, double value) {}
 
-    final WatchTable watches;
+    private interface OwnerTask {
+        void run(Worker worker, int owner, List<Query> dirtyQueries);
+    }
 
-    final PerWorker<ProofEvaluator> evaluators;
+    private final class Worker {
+        final ProofEvaluator proofs = new ProofEvaluator(fleet, owners, parts, limits, meter);
+        final ProductUpdater updater = new ProductUpdater(fleet, owners, parts, meter);
+        final List<Change> changes = new ArrayList<>();
+        final IntArrayList costlySlots = new IntArrayList();
+        final DirtyPairs newPairs = new DirtyPairs();
+        final List<Query> dirtyQueries = new ArrayList<>();
+        final DoubleArrayList values = new DoubleArrayList();
+        final LongArrayList words = new LongArrayList();
+        final IntArrayList slots = new IntArrayList();
 
+        void recordCost(int loadedOwner) {
+            if (!TruckOwners.isGroup(loadedOwner) && proofs.countFactorsPerBlock() >= limits.minKeptFactorCount()) {
+                costlySlots.add(loadedOwner);
+            }
+        }
+    }
+
+    private final CertifiedFleet fleet;
+    private final TruckOwners owners;
+    private final PartTable parts;
+    private final WorkLimits limits;
+    private final WorkMeter meter;
     private final Parallelism parallelism;
-    private final ZoneTrucks trucks;
+    private final WatchTable watches;
+    private final ProductTable keptProducts;
+    private final PerWorker<Worker> workers = new PerWorker<>(_ -> new Worker());
+    private final Map<QueryGroup.Disc, QueryGroup> groups = new HashMap<>();
     private final DirtyPairs dirty = new DirtyPairs();
 
     StoredAnswers(
@@ -39,46 +75,159 @@ final class StoredAnswers {
             WorkLimits limits,
             WorkMeter meter,
             Parallelism parallelism) {
+        this.fleet = fleet;
+        this.owners = owners;
+        this.parts = parts;
+        this.limits = limits;
+        this.meter = meter;
         this.parallelism = parallelism;
-        trucks = owners.trucks;
         watches = new WatchTable(fleet);
-        evaluators = new PerWorker<>(_ -> new ProofEvaluator(fleet, owners, parts, limits, meter));
+        keptProducts = new ProductTable(fleet, owners, parts, watches, limits);
     }
 
     static boolean isChange(double valueBefore, double valueAfter) {
         return Math.abs(valueAfter - valueBefore) > MIN_SENT_CHANGE;
     }
 
+    /** Returns the heap usage of the kept products. */
+    long countBytes() {
+        return keptProducts.countBytes();
+    }
+
+    int getKeptTruckCount() {
+        return keptProducts.getTruckCount();
+    }
+
+    /** See {@link WatchTable#markReached}. Calls with different {@code pairs} may be concurrent. */
+    void markReached(int part, int rivalPart, byte[] rival, boolean isPublished, DirtyPairs pairs) {
+        if (!keptProducts.isAdopted(part)) {
+            watches.markReached(part, parts.getOwner(part), rivalPart, rival, isPublished, pairs);
+        } else if (!isPublished
+                && Criteria.isNoWorse(
+                        TruckRecord.getCriteria(rival), fleet.getTrucks().getCriteria(part))) {
+            pairs.arrivals.add(parts.getOwner(part));
+            pairs.arrivals.add(parts.getOwner(rivalPart));
+        }
+    }
+
+    /** Must follow each build that replaces the partial certificate of {@code part}. */
+    void endWatches(int part) {
+        watches.removePart(part);
+        keptProducts.endWatch(part);
+    }
+
     /** Takes over the pairs that {@link #updateValues} must evaluate. */
     void takePairs(DirtyPairs pairs) {
+        for (int position = 0; position < pairs.arrivals.size(); position += 2) {
+            keptProducts.addChangedRival(pairs.arrivals.getInt(position), pairs.arrivals.getInt(position + 1));
+        }
         pairs.moveTo(dirty);
     }
 
     /** Evaluates the dirty pairs, after the fleet's batch. {@code waveListener} runs between bounded shares of them. */
-    void updateValues(Query[] queries, BatchChanges log, Runnable waveListener) {
+    void updateValues(TileTree tree, long cacheLimitBytes, BatchChanges log, Runnable waveListener) {
+        keptProducts.planBatch(tree, Math.min(cacheLimitBytes, limits.maxKeptBytes()), dirty);
+        runOwnerTasks(Arrays.asList(tree.queries), this::evaluateOwner, () -> {
+            workers.forEach(worker -> applyChanges(worker.changes, log));
+            waveListener.run();
+        });
+        keptProducts.compactReverseLists();
+    }
+
+    /** Prepares {@link #evaluatePair} for queries that are new or have new parameters. */
+    void addQueries(List<Query> queries, VerdictMap verdictMap) {
+        for (Query query : queries) {
+            query.group = groups.computeIfAbsent(
+                    new QueryGroup.Disc(query.parameters.pickup(), query.parameters.maxSquaredChord()),
+                    QueryGroup::new);
+            query.group.addQuery(query);
+        }
+        if (keptProducts.isEmpty()) {
+            return;
+        }
+        long[] adoptedParts = keptProducts.maskAdoptedParts();
+        parallelism.runRanges(queries.size(), 1, (workerIndex, index, _) -> {
+            Worker worker = workers.get(workerIndex);
+            Direction pickup = queries.get(index).getDirection();
+            worker.slots.clear();
+            verdictMap.collectUndecidedAmong(adoptedParts, pickup, worker.words, worker.slots);
+            worker.slots.forEach(part -> {
+                if (Verdict.fromOrdinal(fleet.getCertificates().classify(part, pickup)) != Verdict.PRUNED) {
+                    worker.newPairs.addPairs(parts.getOwner(part), index, index + 1);
+                }
+            });
+        });
+        workers.forEach(worker -> worker.newPairs.moveTo(dirty));
+        runOwnerTasks(
+                queries,
+                (worker, owner, newQueries) ->
+                        worker.updater.addQueries(Objects.requireNonNull(keptProducts.findProducts(owner)), newQueries),
+                () -> {});
+    }
+
+    /** Must precede a change of the parameters of {@code query}, and its closing. Its stored values stay. */
+    void removeQuery(Query query) {
+        watches.removeQuery(query);
+        QueryGroup group = query.getGroup();
+        group.removeQuery(query);
+        query.group = null;
+        if (group.queries.isEmpty()) {
+            groups.remove(group.disc);
+        }
+    }
+
+    /**
+     * Between batches, returns the probability of {@code owner} if it is a tracked truck of {@code query} and its certificates are not
+     * sufficient, and otherwise 0. {@link #flushProofs} must follow before the next batch.
+     */
+    double evaluatePair(int workerIndex, int owner, Query query) {
+        TruckProducts products = keptProducts.findProducts(owner);
+        if (products != null) {
+            return query.selectValue(fleet.getTrucks().getCriteria(products.part), products.getValue(query.getGroup()));
+        }
+        Worker worker = workers.get(workerIndex);
+        worker.proofs.loadOwner(owner);
+        double value = worker.proofs.evaluate(query);
+        worker.recordCost(owner);
+        return value;
+    }
+
+    /** Call it when no worker runs. */
+    void flushProofs() {
+        workers.forEach(worker -> {
+            worker.proofs.flush(watches);
+            worker.updater.flush(keptProducts);
+            worker.costlySlots.forEach(keptProducts::markCostly);
+            worker.costlySlots.clear();
+        });
+    }
+
+    /** Runs {@code task} for each owner of the dirty pairs, whose indices are those of {@code queries}, and clears them. */
+    private void runOwnerTasks(List<Query> queries, OwnerTask task, Runnable waveListener) {
         int[] starts = dirty.groupByOwner();
-        PerWorker<List<Change>> changes = new PerWorker<>(_ -> new ArrayList<>());
         int ownerCount = starts.length - 1;
         long pairsPerOwner = 1 + dirty.getPairCount() / Math.max(1, ownerCount);
         int ownersPerTask = Math.clamp(PAIRS_PER_TASK / pairsPerOwner, 1, PAIRS_PER_TASK);
         for (int waveStart = 0, waveEnd; waveStart < ownerCount; waveStart = waveEnd) {
-            if (waveStart > 0) {
-                waveListener.run();
-            }
             int first = waveStart;
             waveEnd = findWaveEnd(starts, first);
-            parallelism.runRanges(waveEnd - first, ownersPerTask, (worker, from, to) -> {
-                IntArrayList taskOwners = new IntArrayList(to - from);
+            parallelism.runRanges(waveEnd - first, ownersPerTask, (workerIndex, from, to) -> {
+                Worker worker = workers.get(workerIndex);
+                worker.slots.clear();
                 for (int rank = first + from; rank < first + to; rank++) {
-                    taskOwners.add(dirty.getOwner(starts[rank]));
+                    if (keptProducts.findProducts(dirty.getOwner(starts[rank])) == null) {
+                        worker.slots.add(dirty.getOwner(starts[rank]));
+                    }
                 }
-                evaluators.get(worker).prefetchOwners(taskOwners);
+                worker.proofs.prefetchOwners(worker.slots);
                 for (int rank = first + from; rank < first + to; rank++) {
-                    evaluateOwner(starts[rank], starts[rank + 1], queries, evaluators.get(worker), changes.get(worker));
+                    dirty.collectQueries(starts[rank], starts[rank + 1], queries, worker.dirtyQueries);
+                    task.run(worker, dirty.getOwner(starts[rank]), worker.dirtyQueries);
                 }
+                worker.dirtyQueries.clear();
             });
             flushProofs();
-            changes.forEach(workerChanges -> applyChanges(workerChanges, log));
+            waveListener.run();
         }
         dirty.clear();
     }
@@ -94,31 +243,26 @@ final class StoredAnswers {
         return end;
     }
 
-    /** Call it when no worker runs. */
-    void flushProofs() {
-        evaluators.forEach(evaluator -> evaluator.flush(watches));
-    }
-
-    private void evaluateOwner(int from, int to, Query[] queries, ProofEvaluator evaluator, List<Change> changes) {
-        int owner = dirty.getOwner(from);
-        List<Query> dirtyQueries = new ArrayList<>();
-        for (int position = from, index = 0; position < to; position++) {
-            for (index = Math.max(index, dirty.getFirstQuery(position)); index < dirty.getEndQuery(position); index++) {
-                dirtyQueries.add(queries[index]);
-            }
-        }
-        evaluator.loadOwner(owner);
-        DoubleArrayList values = new DoubleArrayList(dirtyQueries.size());
-        evaluator.evaluateQueries(dirtyQueries, values);
-        for (int index = 0; index < dirtyQueries.size(); index++) {
-            Query query = dirtyQueries.get(index);
-            double value = values.getDouble(index);
+    private void evaluateOwner(Worker worker, int owner, List<Query> dirtyQueries) {
+        boolean isRecordChanged = !TruckOwners.isGroup(owner) && owners.trucks.isChanged(owner);
+        ProductUpdater.ValueConsumer recorder = (query, value) -> {
             // The rank of a member in a window depends on its record.
             if (isChange(query.storedValues.get(owner), value)
-                    || (query.prefix != null && value > 0 && !TruckOwners.isGroup(owner) && trucks.isChanged(owner))) {
-                changes.add(new Change(query, owner, value));
+                    || (query.prefix != null && value > 0 && isRecordChanged)) {
+                worker.changes.add(new Change(query, owner, value));
             }
+        };
+        TruckProducts products = keptProducts.findProducts(owner);
+        if (products != null) {
+            worker.updater.applyChanges(products, dirtyQueries, recorder);
+            return;
         }
+        worker.proofs.loadOwner(owner);
+        worker.proofs.evaluateQueries(dirtyQueries, worker.values);
+        for (int index = 0; index < dirtyQueries.size(); index++) {
+            recorder.acceptValue(dirtyQueries.get(index), worker.values.getDouble(index));
+        }
+        worker.recordCost(owner);
     }
 
     private static void applyChanges(List<Change> changes, BatchChanges log) {

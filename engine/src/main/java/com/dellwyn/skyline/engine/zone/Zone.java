@@ -242,6 +242,11 @@ public final class Zone {
                 }
 
                 @Override
+                public long getCacheLimitBytes() {
+                    return budget.getCacheLimitBytes();
+                }
+
+                @Override
                 public void reserveArray(long arrayBytes, long otherBytes) {
                     budget.reserveArray(arrayBytes, reservedBytes + otherBytes);
                 }

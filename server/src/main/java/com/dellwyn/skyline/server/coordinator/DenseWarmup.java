@@ -17,9 +17,10 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The part of the {@link EngineWarmup} that runs the evaluator of dense trucks, on a small port of overlapping clouds. */
+/** The part of the {@link EngineWarmup} that runs a small port of overlapping clouds, as dense trucks or with kept products. */
 final class DenseWarmup {
-    private static final int TRUCK_COUNT = 1_500;
+    private static final int DENSE_TRUCK_COUNT = 1_500;
+    private static final int KEPT_TRUCK_COUNT = 300;
     private static final int QUERY_COUNT = 40;
     private static final int ROUND_COUNT = 20;
     private static final int UPDATES_PER_ROUND = 20;
@@ -27,28 +28,34 @@ final class DenseWarmup {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final ZoneEvaluator evaluator;
+    private final int truckCount;
     private final int latE7;
     private final int lonE7;
 
     /** The port is at a position in {@code tile}. */
-    DenseWarmup(Tile tile, int latE7, int lonE7) {
-        evaluator = new ZoneEvaluator(tile, Parallelism.NONE, WorkLimits.DEFAULT.withMinOverlapFixCount(TRUCK_COUNT));
+    DenseWarmup(Tile tile, int latE7, int lonE7, boolean isDense) {
+        truckCount = isDense ? DENSE_TRUCK_COUNT : KEPT_TRUCK_COUNT;
+        WorkLimits limits = isDense ? WorkLimits.DEFAULT.withMinOverlapFixCount(truckCount) : WorkLimits.DEFAULT;
+        evaluator = new ZoneEvaluator(tile, Parallelism.NONE, limits);
         this.latE7 = latE7;
         this.lonE7 = lonE7;
     }
 
     void runRounds(Function<QueryParameters, Query> queryFactory) {
-        updateTrucks(IntStream.range(0, TRUCK_COUNT));
+        updateTrucks(IntStream.range(0, truckCount));
         List<Query> queries = Stream.generate(this::drawParameters)
                 .limit(QUERY_COUNT)
                 .map(queryFactory)
                 .toList();
         evaluator.openQueries(queries);
         for (int round = 0; round < ROUND_COUNT; round++) {
-            updateTrucks(random.ints(UPDATES_PER_ROUND, 0, TRUCK_COUNT));
+            updateTrucks(random.ints(UPDATES_PER_ROUND, 0, truckCount));
             evaluator.moveQuery(queries.get(round), drawParameters());
         }
-        assert evaluator.getDenseWork().pairUpdateCount() > 0 : "the warm-up has no dense trucks";
+        assert truckCount == DENSE_TRUCK_COUNT
+                        ? evaluator.getDenseWork().pairUpdateCount() > 0
+                        : evaluator.getKeptTruckCount() > 0
+                : "the warm-up of " + truckCount + " trucks has not used its method";
     }
 
     private void updateTrucks(IntStream slots) {

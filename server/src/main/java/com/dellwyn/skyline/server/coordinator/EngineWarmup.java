@@ -124,7 +124,8 @@ public final class EngineWarmup implements Upstream {
             deltaCount += frame.drainFrame(ZoneFrame.getDefaultInstance()).getDeltasCount();
         }
         if (size == Size.FULL) {
-            new DenseWarmup(TILE, LAT_E7, LON_E7).runRounds(this::createQuery);
+            new DenseWarmup(TILE, LAT_E7, LON_E7, true).runRounds(this::createQuery);
+            new DenseWarmup(TILE, LAT_E7, LON_E7, false).runRounds(this::createQuery);
         }
         return deltaCount;
     }
