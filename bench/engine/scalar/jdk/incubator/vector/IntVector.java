@@ -9,6 +9,18 @@ public record IntVector(int lane) implements Vector<Integer> {
         return new IntVector(lane + ((IntVector) other).lane);
     }
 
+    public IntVector and(Vector<Integer> other) {
+        return and(((IntVector) other).lane);
+    }
+
+    public IntVector not() {
+        return new IntVector(~lane);
+    }
+
+    public VectorMask<Integer> lt(int other) {
+        return new VectorMask<>(lane < other);
+    }
+
     public IntVector and(int other) {
         return new IntVector(lane & other);
     }

@@ -5,6 +5,10 @@ public record VectorMask<E>(boolean isSet) {
         return new VectorMask<>(isSet & other.isSet);
     }
 
+    public VectorMask<E> or(VectorMask<E> other) {
+        return new VectorMask<>(isSet | other.isSet);
+    }
+
     public <F> VectorMask<F> cast(VectorSpecies<F> species) {
         return new VectorMask<>(isSet);
     }

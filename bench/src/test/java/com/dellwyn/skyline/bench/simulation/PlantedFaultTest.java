@@ -27,7 +27,7 @@ class PlantedFaultTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = ';', textBlock = """
-        dropped sub-threshold rival ; zone/Evaluator ; probability.addRivals( ; if (!isBelowThreshold(rival, parameters)) probability.addRivals(
+        dropped sub-threshold rival ; zone/Evaluator ; factors.addRival( ; if (!isBelowThreshold(parts.getOwner(rivals.getInt(position)), parameters)) factors.addRival(
         skipped support check ; feedback/ZoneFeedback ; return !isRefetching() ; return isRefetching() | true
         forgotten retraction ; feedback/Retractions ; lastGeneration() < oldestGeneration ; lastGeneration() <= oldestGeneration
         forgotten change of reference ; feedback/Retractions ; oldestGeneration <= untrackedGeneration ; oldestGeneration < 0
@@ -52,14 +52,17 @@ class PlantedFaultTest {
         dropped deferred rival ; zone/PartProver ; deferredRivals.add(rival) ; deferredRivals.clear()
         certain verdict despite a new rival ; certificate/Events ; changed | changed >>> TileBlock.WIDTH ; changed
         search remembered across batches ; zone/PartProver ; safeSquaredChords.clear() ; safeSquaredChords.size()
-        rival that a removal has moved ; zone/RivalChanges ; !movedSlots.contains(slot) ; true
-        products that keep a departed rival ; zone/BlockEvaluator ; probability.restoreProducts() ; probability.hashCode()
+        departed rival that a product lacks ; zone/AnswerTracker ; queue.addRival(rival, undecidedLanes) ; queue.hashCode()
+        wedge without its last sector ; certificate/RivalChange ; (end + rotation) ; (end + rotation - 1)
+        change hidden by its new curve alone ; certificate/Events ; packUpperLimits(first, second, ; packUpperLimits(second, second,
+        box without its height ; certificate/BoxBlocks ; offset + V, minV - padding, maxV + padding ; offset + V, maxV - padding, maxV + padding
+        products that keep a departed rival ; zone/ComparisonQueue ; block.restoreProducts() ; block.hashCode()
         stale count of a group ; zone/TruckOwners ; group.slots.size() != group.publishedCount ; false
         removal that outlives an upsert ; zone/AnswerWriter ; !isUpserted(removedSlots.getInt(position)) ; true
         unwatched member ; zone/ProofEvaluator ; isMember ? liveSquaredChords[rank] ; false ? liveSquaredChords[rank]
         block that takes ties for dominance ; zone/BlockProbability ; == criteria ? 1 : 0 ; == criteria ? 0 : 0
         lane with the higher of two cutoffs ; zone/PickupBlock ; query.cutoff < last.cutoff ; query.cutoff > last.cutoff
-        block that counts each part of a rival ; zone/BlockEvaluator ; rivals.getRival(position) == rival ; rivals.getRival(position) == rival && undecidedLanes == 0
+        block that counts each part of a rival ; zone/ComparisonQueue ; factors.getRival(position) == rival ; factors.getRival(position) == rival && undecidedLanes == 0
         bound of a part taken for its share ; zone/ProofEvaluator ; boundLanes(openLanes, 0) ; boundLanes(openLanes, 1)
         rival listed since the block ; zone/PartProver ; int index = appliedCount ; int index = copy.getRivalCount()
         split rival of a block applied again ; zone/PartProver ; index < appliedCount && rows.hasParts() ; index < 0
@@ -80,8 +83,8 @@ class PlantedFaultTest {
         released truck without new proofs ; zone/ProductTable ; markReachedPairs(products.owner, products.part, tree, dirty) ; tree.hashCode()
         unmarked proof of a block ; zone/BlockProver ; fleet.getCertificates().markProof(part, copy, listIndex) ; copy.hashCode()
         unmarked proof of one pickup ; zone/PartProver ; bound < previousBound ; false
-        lost witness that is no proof ; certificate/TileBlock ; margin < Curve.OVERLAP_MARGIN ? (int) mask : 0 ; 0
-        rebuilt certificate missing from a reverse list ; certificate/Recertifier ; rivalSlots.size(), rivalSlot) >= 0 ; 0, rivalSlot) >= 0
+        lost witness that is no proof ; certificate/RivalChange ; isOnlyWitness && wasNoWitness ; isOnlyWitness
+        rebuilt certificate missing from a reverse list ; certificate/Recertifier ; events.containsRival(rivalSlot) ; false
         watch bound without the rival's radius ; certificate/WatchBounds ; rival.radius()) * rival.radius() ; rival.radius()) * 0
         corner disc without the rival's radius ; certificate/CornerDiscs ; radii[index] + rival.radius() ; radii[index]
         proofs assumed after a new build ; zone/AnswerTracker ; events == null || events.isRebuilt() ? null : events ; events

@@ -255,6 +255,10 @@ public final class Certificate {
         return tiles.project(frame, getReach(), blocks, offset);
     }
 
+    void chartCurves(ChartedCurves target) {
+        target.chartCurves(data, start + HEADER_SIZE, capacity, rivalCount);
+    }
+
     /** Returns the verdicts of the first {@code count} rivals for the projected {@code tiles}. Those of {@code lanes} are valid. */
     public int classifyTiles(TileBlock tiles, int count, int lanes) {
         return tiles.decideCurves(data, start + HEADER_SIZE, capacity, count, lanes);
@@ -383,21 +387,28 @@ public final class Certificate {
         return keptCount;
     }
 
-    /** Returns whether the invariant requires that the rival of {@code curve} be listed. */
-    boolean needsRival(Curve curve) {
-        return (Sectors.matchSomewhere(curve.a, curve.b, curve.margin, data, trailer) & getOpenSectors()) != 0;
+    /** Returns {@link Sectors#compareCurve} for the sectors with pickups of interest. */
+    long compareCurve(Curve curve) {
+        return Sectors.compareCurve(curve.a, curve.b, curve.margin, data, trailer)
+                & (Integer.toUnsignedLong(getGuardedSectors())
+                        | (long) (getGuardedSectors() | getOpenSectors()) << Integer.SIZE);
     }
 
-    /** Returns the guarded sectors for which the rival of {@code curve} is a witness beyond the bound. */
-    int matchGuarded(Curve curve) {
-        return Sectors.matchEverywhere(curve.a, curve.b, curve.margin, data, trailer) & getGuardedSectors();
+    /** Returns whether the invariant requires that a rival with this result of {@link #compareCurve} be listed. */
+    boolean needsRival(long comparison) {
+        return ((int) (comparison >>> Integer.SIZE) & getOpenSectors()) != 0;
     }
 
     /** Returns whether listed rivals guard all of {@code sectors}. */
     boolean isGuarded(int sectors) {
         return sectors == 0
-                || (sectors & ~Sectors.matchAnyEverywhere(data, start + HEADER_SIZE, capacity, rivalCount, trailer))
-                        == 0;
+                || Sectors.matchAnyEverywhere(data, start + HEADER_SIZE, capacity, rivalCount, sectors, data, trailer)
+                        == sectors;
+    }
+
+    /** Returns those of {@code sectors} in which one listed rival is a witness for every pickup beyond the packed {@code limits}. */
+    int matchCovered(int sectors, float[] limits) {
+        return Sectors.matchAnyEverywhere(data, start + HEADER_SIZE, capacity, rivalCount, sectors, limits, 0);
     }
 
     /** The first half of the invariant, for assertions. */
@@ -468,11 +479,13 @@ public final class Certificate {
         data[box + 3] = Math.max(data[box + 3], v);
     }
 
-    /** Removes the rival at {@code index} of the list, and leaves its coefficients in {@code removed}. */
-    void removeRival(int index, Curve removed) {
-        removed.a = data[HEADER_SIZE + index];
-        removed.b = data[HEADER_SIZE + capacity + index];
-        removed.margin = data[HEADER_SIZE + 2 * capacity + index];
+    void readCurve(int index, Curve result) {
+        result.a = data[start + HEADER_SIZE + index];
+        result.b = data[start + HEADER_SIZE + capacity + index];
+        result.margin = data[start + HEADER_SIZE + 2 * capacity + index];
+    }
+
+    void removeRival(int index) {
         data[RIVAL_COUNT] = (float) --rivalCount;
         for (int column = HEADER_SIZE; column < trailer; column += capacity) {
             data[column + index] = data[column + rivalCount];

@@ -1,25 +1,24 @@
 package com.dellwyn.skyline.engine.certificate;
 
-import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
-/** The curves, before and after one batch, of the rivals of one truck that changed in it. Mutable and reused. */
+/** The {@link RivalChange}s of one truck in one batch, in ascending order of the rivals' slots. Mutable and reused. */
 public final class Events {
-    private static final int CURVE_SIZE = 3;
-
-    /** No curve has this margin. */
-    private static final float UNLISTED_MARGIN = 0;
-
     /** The number of unchanged rivals, which begin the list after the batch, or -1 if that list was built again. */
     int commonRivalCount;
 
-    private float[] curves = new float[8 * CURVE_SIZE];
-    private int size;
-
-    /** Whether only the events that can raise a bound count, and by event whether its rival was a proof. */
+    /** Whether only the events that can raise a bound count. */
     private boolean isPartial;
 
-    private final BitSet wasProof = new BitSet();
+    private RivalChange[] changes = {new RivalChange()};
+    private int count;
+
+    /** Those of the changes that have an exposed sector. */
+    private RivalChange[] exposedChanges = new RivalChange[1];
+
+    private int exposedCount;
+
+    private final float[] limits = new float[Sectors.COUNT];
     private int verdictsBefore;
     private int verdictsAfter;
 
@@ -33,6 +32,48 @@ public final class Events {
         return commonRivalCount;
     }
 
+    /** Returns the number of changes that can alter a probability. The other public methods ignore the rest, but for {@link #matchReclassified}. */
+    public int getExposedCount() {
+        return exposedCount;
+    }
+
+    public int getRivalSlot(int exposedIndex) {
+        return exposedChanges[exposedIndex].rivalSlot;
+    }
+
+    /** Prepares the tests of boxes. {@code charted} has the frame of either certificate of the truck. */
+    public void chartCurves(ChartedCurves charted) {
+        for (int index = 0; index < exposedCount; index++) {
+            RivalChange change = exposedChanges[index];
+            change.chartCurves(charted, isRaisingOnly() && !change.wasProof);
+        }
+    }
+
+    /**
+     * Returns the tiles of {@code block} but those in which each rival stays a witness or stays harmless. For a partial certificate that
+     * was not built again, returns only those that may have lost a witness or a proof: its members watch for all other changes. Only the
+     * pruned tiles of its verdicts are valid.
+     */
+    public int matchAffected(ChartedCurves charted, float[] boxes, int block) {
+        int unaffected = TileBlock.ALL;
+        int allBefore = TileBlock.ALL_CERTAIN;
+        int allAfter = TileBlock.ALL_CERTAIN;
+        int index = 0;
+        do {
+            long verdicts = exposedChanges[index].decideTiles(charted, boxes, block);
+            int before = (int) verdicts;
+            int after = (int) (verdicts >>> Integer.SIZE);
+            allBefore = TileBlock.combineVerdicts(allBefore, before);
+            allAfter = TileBlock.combineVerdicts(allAfter, after);
+            unaffected &= isRaisingOnly()
+                    ? after | before >>> TileBlock.WIDTH
+                    : (before & after) | (before & after) >>> TileBlock.WIDTH;
+        } while (++index != exposedCount);
+        verdictsBefore = allBefore;
+        verdictsAfter = allAfter;
+        return ~unaffected;
+    }
+
     /** Returns the verdicts that these rivals alone gave before the batch, for the last {@link #matchAffected}. */
     public int getVerdictsBefore() {
         return verdictsBefore;
@@ -42,70 +83,83 @@ public final class Events {
         return verdictsAfter;
     }
 
-    /**
-     * Returns the tiles of {@code block} but those in which each rival stays a witness or stays harmless. For a partial certificate that
-     * was not built again, returns only those that may have lost a witness or a proof: its members watch for all other changes.
-     */
-    public int matchAffected(TileBlock block) {
-        int unaffected = TileBlock.ALL;
-        verdictsBefore = TileBlock.ALL_CERTAIN;
-        verdictsAfter = TileBlock.ALL_CERTAIN;
-        for (int offset = 0; offset < size; offset += 2 * CURVE_SIZE) {
-            int before = decideSide(block, offset);
-            int after = decideSide(block, offset + CURVE_SIZE);
-            verdictsBefore = TileBlock.combineVerdicts(verdictsBefore, before);
-            verdictsAfter = TileBlock.combineVerdicts(verdictsAfter, after);
-            if (!isPartial || isRebuilt()) {
-                unaffected &= (before & after) | (before & after) >>> TileBlock.WIDTH;
-            } else if (wasProof.get(offset / (2 * CURVE_SIZE))) {
-                unaffected &= after | before >>> TileBlock.WIDTH;
-            } else {
-                unaffected &= after | ~block.matchAnyWitnessed(curves[offset], curves[offset + 1], curves[offset + 2]);
-            }
-        }
-        return ~unaffected;
+    /** Returns the tiles of the first block of {@code boxes} in which one rival may have dominated a fix before. */
+    public int matchUncertainBefore(ChartedCurves charted, float[] boxes, int exposedIndex) {
+        return ~(int) exposedChanges[exposedIndex].decideTiles(charted, boxes, 0) >>> TileBlock.WIDTH;
     }
 
     /** Returns the tiles of {@code block} for which a rival changed among witness, harmless and undecided. */
     public int matchReclassified(TileBlock block) {
         int changed = 0;
-        for (int offset = 0; offset < size; offset += 2 * CURVE_SIZE) {
-            changed |= decideSide(block, offset) ^ decideSide(block, offset + CURVE_SIZE);
+        for (int index = 0; index < count; index++) {
+            changed |= decideCurve(block, changes[index].before) ^ decideCurve(block, changes[index].after);
         }
         return changed | changed >>> TileBlock.WIDTH;
     }
 
-    void markProof(int event) {
-        wasProof.set(event);
-    }
-
-    void reset(int eventCount, boolean isNowPartial) {
+    void reset(boolean isNowPartial) {
         isPartial = isNowPartial;
-        wasProof.clear();
-        size = 2 * CURVE_SIZE * eventCount;
-        if (curves.length < size) {
-            curves = new float[2 * size];
+        count = 0;
+        exposedCount = 0;
+    }
+
+    int getCount() {
+        return count;
+    }
+
+    RivalChange getChange(int index) {
+        return changes[index];
+    }
+
+    /** Returns the change that {@link #addNext} will add. */
+    RivalChange getNext() {
+        return changes[count];
+    }
+
+    void addNext() {
+        if (++count == changes.length) {
+            changes = Arrays.copyOf(changes, 2 * count);
+            Arrays.setAll(changes, index -> index < count ? changes[index] : new RivalChange());
+            exposedChanges = new RivalChange[changes.length];
         }
     }
 
-    /**
-     * Sets one side of an event. {@code listed} is null if the certificate does not list the rival on that side.
-     * Verdicts follow from the list, so such a rival counts as harmless everywhere.
-     */
-    void setSide(int event, boolean isAfter, @Nullable Curve listed) {
-        int offset = (2 * event + (isAfter ? 1 : 0)) * CURVE_SIZE;
-        if (listed == null) {
-            curves[offset + 2] = UNLISTED_MARGIN;
-        } else {
-            curves[offset] = listed.a;
-            curves[offset + 1] = listed.b;
-            curves[offset + 2] = listed.margin;
+    boolean containsRival(int slot) {
+        int low = 0;
+        for (int high = count; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (changes[middle].rivalSlot < slot) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low < count && changes[low].rivalSlot == slot;
+    }
+
+    /** Narrows the exposed sectors of each change by the rivals of {@code common}, which lists only the unchanged ones. */
+    @SuppressWarnings("ReferenceEquality") // A store of a reference costs a write barrier.
+    void selectExposed(Certificate common) {
+        for (int index = 0; index < count; index++) {
+            RivalChange change = changes[index];
+            Curve first = change.before.margin == RivalChange.UNLISTED_MARGIN ? change.after : change.before;
+            Curve second = change.after.margin == RivalChange.UNLISTED_MARGIN ? first : change.after;
+            Sectors.packUpperLimits(first, second, limits);
+            change.exposedSectors &= ~common.matchCovered(change.exposedSectors, limits);
+            if (exposedChanges[exposedCount] != change) {
+                exposedChanges[exposedCount] = change;
+            }
+            exposedCount += change.exposedSectors != 0 ? 1 : 0;
         }
     }
 
-    private int decideSide(TileBlock block, int offset) {
-        return curves[offset + 2] == UNLISTED_MARGIN
+    private boolean isRaisingOnly() {
+        return isPartial && !isRebuilt();
+    }
+
+    private static int decideCurve(TileBlock block, Curve curve) {
+        return curve.margin == RivalChange.UNLISTED_MARGIN
                 ? TileBlock.ALL_CERTAIN
-                : block.decideCurve(curves[offset], curves[offset + 1], curves[offset + 2]);
+                : block.decideCurve(curve.a, curve.b, curve.margin);
     }
 }

@@ -13,7 +13,6 @@ import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class Recertifier {
     private static final int RETAINED_ELEMENT_COUNT = 1 << 13;
     private static final int TRUCKS_PER_RETAINED_ELEMENT = 4;
-
-    /** One changed certificate in this many is tested for a list that no pickup needs, as after a build without queries. */
-    private static final int REVIEW_INTERVAL = 2;
 
     /** After a longer move, one box around both positions would meet more influences than a second search costs. */
     private static final float MAX_JOINT_CHORD = (float) (3_000 * Direction.METRE);
@@ -42,8 +38,6 @@ final class Recertifier {
     /** The events that this worker has fired in the current batch. */
     long firedCount;
 
-    private int changedCount;
-
     private final CertifiedFleet fleet;
     private final TruckIndex index;
     private final TruckTable trucks;
@@ -55,11 +49,9 @@ final class Recertifier {
     private final Certificate before = new Certificate();
 
     private final Certificate after = new Certificate();
-    private final Curve curve = new Curve();
     private final Events events = new Events();
     private final Frontier frontier = new Frontier();
     private final IntArrayList hits = new IntArrayList();
-    private final IntArrayList rivalSlots = new IntArrayList();
 
     // The writes that are held back.
     private final EventQueue closedEvents = new EventQueue();
@@ -152,7 +144,7 @@ final class Recertifier {
                 builder.build(slot, previous, listener, after);
             }
             listener.onReplaced(slot, previous, after);
-            rivalSlots.clear();
+            events.reset(false);
             storeNewCertificate(slot, previous);
         } else {
             listener.onReplaced(slot, previous, null);
@@ -245,11 +237,8 @@ final class Recertifier {
                     listener.onWatchedRivalChanged(slot, rivalSlot);
                 }
             } else if ((mayLeave || mayEnter) && fleet.isComplete(slot)) {
-                cornerDiscs.centreOn(trucks.getBall(slot));
-                long criteria = trucks.getCriteria(slot);
-                boolean leaves =
-                        previous != null && mayLeave && mayMatter(previous.criteria(), previous.ball(), criteria);
-                boolean enters = mayEnter && mayMatter(trucks.getCriteria(rivalSlot), ball, criteria);
+                boolean leaves = previous != null && mayLeave && mayMatter(previous.criteria(), previous.ball(), slot);
+                boolean enters = mayEnter && mayMatter(trucks.getCriteria(rivalSlot), ball, slot);
                 if (leaves || enters) {
                     firedCount++;
                     openEvents.addEvent(slot, rivalSlot, leaves, enters);
@@ -259,9 +248,10 @@ final class Recertifier {
         hits.clear();
     }
 
-    /** Returns whether a certificate may list a rival. The corner discs must be those of its truck, which has {@code criteria}. */
-    private boolean mayMatter(long rivalCriteria, Ball rival, long criteria) {
-        return Criteria.isNoWorse(rivalCriteria, criteria) && cornerDiscs.mayMeet(rival);
+    /** Returns whether the certificate of {@code slot} may list a rival. */
+    private boolean mayMatter(long rivalCriteria, Ball rival, int slot) {
+        return Criteria.isNoWorse(rivalCriteria, trucks.getCriteria(slot))
+                && cornerDiscs.mayMeet(trucks.getBall(slot), rival);
     }
 
     /** Returns whether a rival with either of two criteria dominates the same fixes of a truck with {@code criteria}. */
@@ -290,32 +280,39 @@ final class Recertifier {
     boolean applyEvents(EventQueue queue, int position, Listener listener) {
         int slot = queue.slots.getInt(position);
         certificates.view(slot, before);
-        rivalSlots.clear();
+        events.reset(before.isPartial());
+        int lostSectors = 0;
         for (int event = queue.getFirstIndex(position); event < queue.getFirstIndex(position + 1); event++) {
-            int rivalSlot = EventQueue.getRivalSlot(queue.getEvent(event));
-            if ((rivalSlots.isEmpty() || rivalSlots.topInt() != rivalSlot) && isAffectedBy(queue.getEvent(event))) {
-                rivalSlots.add(rivalSlot);
-            }
+            lostSectors |= addEvent(slot, queue.getEvent(event));
         }
-        if (rivalSlots.isEmpty()) {
+        if (events.getCount() == 0) {
             return false;
         }
+        eventCount += events.getCount();
         certificates.load(slot, after);
-        cornerDiscs.centreOn(trucks.getBall(slot));
-        eventCount += rivalSlots.size();
-        events.reset(rivalSlots.size(), before.isPartial());
-        int lostSectors = 0;
-        for (int event = 0; event < rivalSlots.size(); event++) {
-            lostSectors |= removeRival(event);
+        for (int event = 0; event < events.getCount(); event++) {
+            RivalChange change = events.getChange(event);
+            if (change.before.margin != RivalChange.UNLISTED_MARGIN) {
+                after.removeRival(after.findRival(change.rivalSlot));
+            }
         }
         events.commonRivalCount = after.getRivalCount();
-        for (int event = 0; event < rivalSlots.size(); event++) {
-            lostSectors &= ~addRival(event);
+        events.selectExposed(after);
+        for (int event = 0; event < events.getCount(); event++) {
+            RivalChange change = events.getChange(event);
+            Curve curve = change.after;
+            if (curve.margin != RivalChange.UNLISTED_MARGIN) {
+                after.addRival(
+                        change.rivalSlot,
+                        curve.a,
+                        curve.b,
+                        curve.margin,
+                        index.getPlane(),
+                        trucks.getBall(change.rivalSlot));
+                lostSectors &= ~change.guardedSectors;
+            }
         }
-        boolean isReviewed = ++changedCount % REVIEW_INTERVAL == 0;
-        if (!after.isGuarded(lostSectors)
-                || after.isOvergrown()
-                || (isReviewed && builder.shouldBePartial(after, listener))) {
+        if (!after.isGuarded(lostSectors) || after.isOvergrown() || builder.shouldBePartial(after, listener)) {
             events.commonRivalCount = -1;
             builder.build(slot, before, listener, after);
         }
@@ -336,51 +333,45 @@ final class Recertifier {
         return hasOpened;
     }
 
-    private boolean isAffectedBy(long event) {
+    /** Adds {@code event} to {@link #events} if it changes the certificate, and returns the sectors that its rival guarded before. */
+    private int addEvent(int slot, long event) {
         int rivalSlot = EventQueue.getRivalSlot(event);
-        if (before.findRival(rivalSlot) >= 0) {
-            return EventQueue.mayLeave(event);
-        }
-        if (!EventQueue.mayEnter(event) || !Criteria.isNoWorse(trucks.getCriteria(rivalSlot), before.getCriteria())) {
-            return false;
-        }
-        before.fitCurve(curve, trucks, rivalSlot);
-        return before.needsRival(curve);
-    }
-
-    /** Records the first side of an event, and returns the sectors that the rival guarded. */
-    private int removeRival(int event) {
-        int listIndex = after.findRival(rivalSlots.getInt(event));
-        if (listIndex < 0) {
-            events.setSide(event, false, null);
+        int listIndex = before.findRival(rivalSlot);
+        if (!(listIndex >= 0 ? EventQueue.mayLeave(event) : EventQueue.mayEnter(event))
+                || (events.getCount() > 0 && events.getChange(events.getCount() - 1).rivalSlot == rivalSlot)) {
             return 0;
         }
-        if (after.isProof(listIndex)) {
-            events.markProof(event);
+        RivalChange change = events.getNext();
+        long comparisonAfter = 0;
+        // An event that lets a rival enter has passed this test.
+        if (EventQueue.mayEnter(event)
+                || (trucks.contains(rivalSlot)
+                        && mayMatter(trucks.getCriteria(rivalSlot), trucks.getBall(rivalSlot), slot))) {
+            before.fitCurve(change.after, trucks, rivalSlot);
+            comparisonAfter = before.compareCurve(change.after);
         }
-        after.removeRival(listIndex, curve);
-        events.setSide(event, false, curve);
-        return after.matchGuarded(curve);
-    }
-
-    /** Records the second side of an event, and returns the sectors that the rival guards now. */
-    private int addRival(int event) {
-        int rivalSlot = rivalSlots.getInt(event);
-        if (trucks.contains(rivalSlot)
-                && mayMatter(trucks.getCriteria(rivalSlot), trucks.getBall(rivalSlot), after.getCriteria())) {
-            after.fitCurve(curve, trucks, rivalSlot);
-            int guarded = after.matchGuarded(curve);
-            if (guarded != 0 || after.needsRival(curve)) {
-                after.addRival(rivalSlot, curve.a, curve.b, curve.margin, index.getPlane(), trucks.getBall(rivalSlot));
-                events.setSide(event, true, curve);
-                return guarded;
+        if (!before.needsRival(comparisonAfter) && (listIndex < 0 || (int) comparisonAfter == 0)) {
+            if (listIndex < 0) {
+                return 0;
             }
+            comparisonAfter = 0;
+            change.after.margin = RivalChange.UNLISTED_MARGIN;
         }
-        events.setSide(event, true, null);
-        return 0;
+        long comparisonBefore = 0;
+        change.before.margin = RivalChange.UNLISTED_MARGIN;
+        if (listIndex >= 0) {
+            before.readCurve(listIndex, change.before);
+            comparisonBefore = before.compareCurve(change.before);
+        }
+        change.rivalSlot = rivalSlot;
+        change.wasProof = listIndex >= 0 && before.isProof(listIndex);
+        change.guardedSectors = (int) comparisonAfter;
+        change.exposedSectors = (int) ((comparisonBefore | comparisonAfter) >>> Integer.SIZE);
+        events.addNext();
+        return (int) comparisonBefore;
     }
 
-    /** {@code rivalSlots} are the rivals whose events have removed {@code slot} from their reverse lists. */
+    /** The rivals of {@link #events} have removed {@code slot} from their reverse lists. */
     private void storeNewCertificate(int slot, @Nullable Certificate previous) {
         assert after.hasAllWitnesses() : "a new certificate of slot " + slot + " has an unguarded sector";
         for (int listIndex = 0; listIndex < after.getRivalCount(); listIndex++) {
@@ -389,7 +380,7 @@ final class Recertifier {
                     || previous.isComplete()
                     || after.isComplete()
                     || !previous.listsRival(rivalSlot)
-                    || Arrays.binarySearch(rivalSlots.elements(), 0, rivalSlots.size(), rivalSlot) >= 0) {
+                    || events.containsRival(rivalSlot)) {
                 recordListing(slot, rivalSlot);
             }
         }

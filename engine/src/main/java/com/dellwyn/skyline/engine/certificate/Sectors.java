@@ -92,24 +92,94 @@ final class Sectors {
 
     /** Returns the sectors in which {@code (a, b) . e - margin} exceeds the packed bound for every direction e. */
     static int matchEverywhere(float a, float b, float margin, float[] bounds, int offset) {
-        return margin > 0 ? matchBothRays(a, b, -margin, bounds, offset, 1) : 0;
+        return (int) compareCurve(a, b, margin, bounds, offset);
     }
 
     /**
-     * Returns the union of {@link #matchEverywhere} over {@code count} curves, whose columns a, b and margin start at {@code offset}
-     * and lie {@code stride} apart.
+     * Returns {@link #matchEverywhere} in the low half, and in the high half the sectors in which {@code (a, b) . e + margin} may reach
+     * the packed bound for some direction e.
      */
-    static int matchAnyEverywhere(float[] data, int offset, int stride, int count, int boundsOffset) {
-        int sectors = 0;
-        for (int curve = offset; curve < offset + count; curve++) {
-            sectors |= matchEverywhere(data[curve], data[curve + stride], data[curve + 2 * stride], data, boundsOffset);
+    static long compareCurve(float a, float b, float margin, float[] bounds, int offset) {
+        float width = Math.abs(margin);
+        long above = 0;
+        long below = 0;
+        // No vector crosses a method boundary here: where the JIT does not inline such a call, it allocates the vector.
+        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
+            FloatVector first = FloatVector.fromArray(FLOATS, COSINES, sector)
+                    .mul(a)
+                    .add(FloatVector.fromArray(FLOATS, SINES, sector).mul(b));
+            FloatVector second = FloatVector.fromArray(FLOATS, COSINES, sector + 1)
+                    .mul(a)
+                    .add(FloatVector.fromArray(FLOATS, SINES, sector + 1).mul(b));
+            IntVector packed =
+                    FloatVector.fromArray(FLOATS, bounds, offset + sector).reinterpretAsInts();
+            FloatVector firstBound = packed.and(HIGH_HALF).reinterpretAsFloats();
+            FloatVector secondBound =
+                    packed.lanewise(VectorOperators.LSHL, HALF_BITS).reinterpretAsFloats();
+            above |= firstBound
+                            .lt(first.sub(width))
+                            .and(secondBound.lt(second.sub(width)))
+                            .toLong()
+                    << sector;
+            below |= first.add(width)
+                            .lt(firstBound)
+                            .and(second.add(width).lt(secondBound))
+                            .toLong()
+                    << sector;
         }
-        return sectors;
+        return (margin > 0 ? above : 0) | ~below << Integer.SIZE;
     }
 
-    /** Returns the sectors in which {@code (a, b) . e + margin} may reach the packed bound for some direction e. */
-    static int matchSomewhere(float a, float b, float margin, float[] bounds, int offset) {
-        return ALL ^ matchBothRays(-a, -b, -Math.abs(margin), bounds, offset, -1);
+    /**
+     * Returns those of {@code sectors} that {@link #matchEverywhere} has for any of {@code count} curves, with the same rounding. Their
+     * columns a, b and margin start at {@code offset} and lie {@code stride} apart.
+     */
+    static int matchAnyEverywhere(
+            float[] curves, int offset, int stride, int count, int sectors, float[] bounds, int boundsOffset) {
+        int matches = 0;
+        for (int curve = 0; curve < count; curve += FLOATS.length()) {
+            FloatVector a = FloatVector.fromArray(FLOATS, curves, offset + curve);
+            FloatVector b = FloatVector.fromArray(FLOATS, curves, offset + stride + curve);
+            FloatVector margin = FloatVector.fromArray(FLOATS, curves, offset + 2 * stride + curve);
+            int whole = (int) (Species.maskLanes(count - curve) & ~margin.lt(0).toLong());
+            for (int rest = sectors & ~matches; rest != 0; rest &= rest - 1) {
+                int sector = Integer.numberOfTrailingZeros(rest) & (COUNT - 1);
+                int packed = Float.floatToRawIntBits(bounds[boundsOffset + sector]);
+                long lanes = a.mul(COSINES[sector])
+                        .add(b.mul(SINES[sector]))
+                        .sub(margin)
+                        .compare(VectorOperators.GT, Float.intBitsToFloat(packed & HIGH_HALF))
+                        .and(a.mul(COSINES[sector + 1])
+                                .add(b.mul(SINES[sector + 1]))
+                                .sub(margin)
+                                .compare(VectorOperators.GT, Float.intBitsToFloat(packed << HALF_BITS)))
+                        .toLong();
+                matches |= -((int) lanes & whole) >>> 31 << sector;
+            }
+        }
+        return matches;
+    }
+
+    /** Sets {@code target} to packed bounds beyond which both curves are harmless. */
+    static void packUpperLimits(Curve first, Curve second, float[] target) {
+        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
+            IntVector packed = FloatVector.zero(FLOATS).reinterpretAsInts();
+            for (int ray = 0; ray < 2; ray++) {
+                FloatVector cosines = FloatVector.fromArray(FLOATS, COSINES, sector + ray);
+                FloatVector sines = FloatVector.fromArray(FLOATS, SINES, sector + ray);
+                FloatVector left = cosines.mul(first.a).add(sines.mul(first.b).add(Math.abs(first.margin)));
+                FloatVector right =
+                        cosines.mul(second.a).add(sines.mul(second.b).add(Math.abs(second.margin)));
+                IntVector bits = left.blend(right, left.lt(right)).reinterpretAsInts();
+                // Rounds up. Dropping bits raises a negative value.
+                packed = packed.or(bits.add(bits.lanewise(VectorOperators.ASHR, Integer.SIZE - 1)
+                                .not()
+                                .and(~HIGH_HALF))
+                        .and(HIGH_HALF)
+                        .lanewise(VectorOperators.LSHR, HALF_BITS * ray));
+            }
+            packed.reinterpretAsFloats().intoArray(target, sector);
+        }
     }
 
     /** Rounds each of {@code values} down to the precision of a packed bound. */
@@ -200,7 +270,7 @@ final class Sectors {
         }
     }
 
-    /** Makes each of the first {@code count} {@code matches} positive if {@link #matchSomewhere} has one of {@code sectors}. */
+    /** Makes each of the first {@code count} {@code matches} positive if its curve may reach the bound in one of {@code sectors}. */
     static void matchAllSomewhere(
             float[] a, float[] b, float[] margins, int count, float[] bounds, int sectors, int[] matches) {
         for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
@@ -235,33 +305,5 @@ final class Sectors {
                     << index;
         }
         return (int) (mask | mask >>> COUNT);
-    }
-
-    /** No vector crosses a method boundary here: where the JIT does not inline such a call, it allocates the vector. */
-    private static int matchBothRays(float a, float b, float shift, float[] bounds, int offset, float boundSign) {
-        long mask = 0;
-        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
-            FloatVector first = FloatVector.fromArray(FLOATS, COSINES, sector)
-                    .mul(a)
-                    .add(FloatVector.fromArray(FLOATS, SINES, sector).mul(b))
-                    .add(shift);
-            FloatVector second = FloatVector.fromArray(FLOATS, COSINES, sector + 1)
-                    .mul(a)
-                    .add(FloatVector.fromArray(FLOATS, SINES, sector + 1).mul(b))
-                    .add(shift);
-            IntVector packed =
-                    FloatVector.fromArray(FLOATS, bounds, offset + sector).reinterpretAsInts();
-            mask |= packed.and(HIGH_HALF)
-                            .reinterpretAsFloats()
-                            .mul(boundSign)
-                            .lt(first)
-                            .and(packed.lanewise(VectorOperators.LSHL, HALF_BITS)
-                                    .reinterpretAsFloats()
-                                    .mul(boundSign)
-                                    .lt(second))
-                            .toLong()
-                    << sector;
-        }
-        return (int) mask;
     }
 }

@@ -35,6 +35,11 @@ public final class TileBlock {
         return (first & second) | ((first | second) & ALL);
     }
 
+    /** Returns the tiles in which the truck is pruned or certain. The higher bits are undefined. */
+    public static int maskDecided(int verdicts) {
+        return verdicts | verdicts >>> WIDTH;
+    }
+
     public static Verdict getVerdict(int verdicts, int lane) {
         if ((verdicts & 1 << lane) != 0) {
             return Verdict.PRUNED;
@@ -54,13 +59,6 @@ public final class TileBlock {
         blocks[offset + Y] = (float) centre.y();
         blocks[offset + Z] = (float) centre.z();
         blocks[offset + RADIUS] = padRadius(radius);
-    }
-
-    /** Raises the radius of a tile as far as it takes to contain {@code pickup}. */
-    public static void enlargeTile(float[] blocks, int tile, Direction pickup) {
-        int offset = locateTile(tile);
-        float radius = padRadius(pickup.computeChord(blocks[offset + X], blocks[offset + Y], blocks[offset + Z]));
-        blocks[offset + RADIUS] = Math.max(blocks[offset + RADIUS], radius);
     }
 
     private static int locateTile(int tile) {
@@ -123,25 +121,6 @@ public final class TileBlock {
             }
         }
         return pruned | ~uncertain << WIDTH;
-    }
-
-    /** Returns the tiles with some pickup for which one rival may be a witness. */
-    int matchAnyWitnessed(float a, float b, float margin) {
-        float slope = (float) Math.sqrt(a * a + b * b + 1) + 2 * margin;
-        long mask = 0;
-        for (int lane = 0; lane < WIDTH && margin > 0; lane += FLOATS.length()) {
-            FloatVector highest = FloatVector.fromArray(FLOATS, local, X + lane)
-                    .mul(a)
-                    .add(FloatVector.fromArray(FLOATS, local, Y + lane).mul(b))
-                    .sub(FloatVector.fromArray(FLOATS, local, Z + lane))
-                    .add(FloatVector.fromArray(FLOATS, local, RADIUS + lane).mul(slope));
-            mask |= FloatVector.fromArray(FLOATS, local, SINE + lane)
-                            .mul(margin)
-                            .lt(highest)
-                            .toLong()
-                    << lane;
-        }
-        return margin < Curve.OVERLAP_MARGIN ? (int) mask : 0;
     }
 
     /** Returns the verdicts that one rival gives. */

@@ -26,6 +26,11 @@ public record FacePoint(int face, double u, double v) {
                 components[(axis + 2) % 3] / depth);
     }
 
+    /** Returns the outward normal of {@code face} and its axes. */
+    static Plane getPlane(int face) {
+        return new Plane(new FacePoint(face, 0, 0).toDirection(), AXES[(face + 1) % 3], AXES[(face + 2) % 3]);
+    }
+
     public Direction toDirection() {
         double sign = face < 3 ? 1 : -1;
         Direction normal = AXES[face % 3];

@@ -63,11 +63,12 @@ public final class Prefetcher {
         sum = (int) total;
     }
 
-    /** Reads the element that {@code column} has for each slot. */
-    public void prefetchColumn(int[] column, IntArrayList slots, int position) {
+    /** The same for the first element of each row. */
+    public void prefetchRows(int[] table, int rowSize, IntArrayList slots, int position) {
         int total = 0;
         for (int index = position; index < Math.min(slots.size(), position + GROUP_SIZE); index++) {
-            total += column[slots.getInt(index)];
+            int offset = rowSize * slots.getInt(index);
+            total += offset >= 0 && offset < table.length ? table[offset] : 0;
         }
         sum = total;
     }

@@ -3,11 +3,15 @@ package com.dellwyn.skyline.engine.zone;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.FLOAT_COUNT;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.WIDTH;
 
+import com.dellwyn.skyline.engine.certificate.BoxBlocks;
 import com.dellwyn.skyline.engine.certificate.Certificate;
+import com.dellwyn.skyline.engine.certificate.ChartedCurves;
 import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.certificate.Verdict;
+import com.dellwyn.skyline.engine.geometry.Species;
 import com.dellwyn.skyline.engine.index.TruckTable;
+import com.dellwyn.skyline.engine.storage.Bits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,15 +27,14 @@ final class AnswerTracker {
         MARK_DIRTY
     }
 
-    /** Far above the difference that the order of its factors makes to a probability. */
-    private static final double MAX_ROUNDING_ERROR = 1e-12;
-
     private final Evaluator evaluator;
+    private final ComparisonQueue queue;
+    private final TruckTable rows;
     private final QuerySet queries;
     private final BatchChanges changes;
     private final DirtyPairs dirty;
-    private final TileBlock tilesBefore = new TileBlock();
-    private final TileBlock tilesAfter = new TileBlock();
+    private final ChartedCurves curvesBefore = new ChartedCurves();
+    private final ChartedCurves curvesAfter = new ChartedCurves();
 
     // The comparison in progress.
     private Mode mode = Mode.COMPARE;
@@ -44,28 +47,40 @@ final class AnswerTracker {
     private @Nullable Certificate after;
     private boolean isTruckChanged;
 
-    /** Negative unless the certificates differ only by events. */
-    private int commonRivalCount;
+    /** Not null if the certificates differ only by these events. */
+    private @Nullable Events onlyEvents;
 
-    /** Filled at its first use in a comparison. */
-    private final RivalChanges rivalChanges;
+    // By row, the blocks of one level of the tree, their lanes to compare and the verdicts of these.
+    private int[] blocks = new int[WIDTH];
+    private int[] childBlocks = new int[WIDTH];
+    private int[] rowLanes = new int[WIDTH];
+    private int[] rowsBefore = new int[WIDTH];
+    private int[] rowsAfter = new int[WIDTH];
 
-    private boolean hasRivalChanges;
+    /** The pickups of the queue's next comparison, as one block. */
+    private final float[] pendingBoxes = new float[FLOAT_COUNT];
 
-    // By lane of the evaluator's block, which has the plain queries of one pickup.
-    private final int[] firstPendingQueries = new int[WIDTH];
-    private final int[] endPendingQueries = new int[WIDTH];
-    private int pendingVerdictsBefore;
-    private int pendingVerdictsAfter;
-    private final double[] valuesBefore = new double[WIDTH];
-    private final double[] valuesAfter = new double[WIDTH];
+    /** By rival of one vector, the pending lanes in which it is undecided. All are 0 between uses. */
+    private final int[] lanesByRival = new int[WIDTH];
 
-    AnswerTracker(Evaluator evaluator, TruckTable rows, QuerySet queries, BatchChanges changes, DirtyPairs dirty) {
+    AnswerTracker(
+            Evaluator evaluator,
+            ComparisonQueue queue,
+            TruckTable rows,
+            QuerySet queries,
+            BatchChanges changes,
+            DirtyPairs dirty) {
         this.evaluator = evaluator;
+        this.queue = queue;
+        this.rows = rows;
         this.queries = queries;
         this.changes = changes;
         this.dirty = dirty;
-        rivalChanges = new RivalChanges(rows);
+    }
+
+    /** Logs the changes that still wait for their probabilities. It must run before the trucks or their parts change again. */
+    void flush() {
+        queue.flush(queries.getTree());
     }
 
     /**
@@ -118,60 +133,105 @@ final class AnswerTracker {
             Mode newMode, @Nullable Certificate first, @Nullable Certificate second, @Nullable Events events) {
         before = first == null || first.isClosed() ? null : first;
         after = second == null || second.isClosed() ? null : second;
-        if (queries.getQueryCount() == 0 || (before == null && after == null)) {
+        if (queries.getQueryCount() == 0
+                || (before == null && after == null)
+                || (events != null && events.getExposedCount() == 0)) {
             return;
         }
         mode = newMode;
-        commonRivalCount = events == null ? -1 : events.getCommonRivalCount();
-        hasRivalChanges = false;
-        if (events != null && !events.isRebuilt() && after != null) {
-            compareChangedRivals(queries.getTree(), 0, after, events);
-        } else {
-            compareAllRivals(queries.getTree(), 0, events);
+        onlyEvents = events != null && !events.isRebuilt() && after != null ? events : null;
+        TileTree tree = queries.getTree();
+        if (before != null && onlyEvents == null) {
+            curvesBefore.load(before, tree.chart);
         }
-        if (evaluator.pickups.size > 0) {
-            comparePending(queries.getTree());
+        if (after != null) {
+            curvesAfter.load(after, tree.chart);
+        }
+        if (events != null) {
+            events.chartCurves(after != null ? curvesAfter : curvesBefore);
+        }
+        // Level by level, so that the tests of different blocks overlap, and no branch waits for the last one.
+        blocks[0] = 0;
+        for (int rowCount = 1; rowCount > 0; rowCount = compareRows(tree, rowCount)) {
+            if (onlyEvents != null) {
+                classifyChangedRivals(tree, rowCount, onlyEvents);
+            } else {
+                classifyAllRivals(tree, rowCount, events);
+            }
+        }
+        if (queue.getNext().laneCount > 0) {
+            submitPending(tree);
         }
     }
 
     /** The two certificates differ only by {@code events}, so one test of their common rivals serves both. */
-    private void compareChangedRivals(TileTree tree, int block, Certificate certificate, Events events) {
-        int lanes = tree.usedLanes[block] & certificate.projectTiles(tilesAfter, tree.balls, block * FLOAT_COUNT);
-        lanes &= events.matchAffected(tilesAfter);
-        if (lanes == 0) {
-            return;
+    private void classifyChangedRivals(TileTree tree, int rowCount, Events events) {
+        for (int row = 0; row < rowCount; row++) {
+            rowLanes[row] = tree.usedLanes[blocks[row]] & events.matchAffected(curvesAfter, tree.boxes, blocks[row]);
+            rowsBefore[row] = events.getVerdictsBefore();
+            rowsAfter[row] = events.getVerdictsAfter();
         }
-        int common = certificate.classifyTiles(tilesAfter, events.getCommonRivalCount(), lanes);
-        int verdictsBefore = TileBlock.combineVerdicts(common, events.getVerdictsBefore());
-        int verdictsAfter = TileBlock.combineVerdicts(common, events.getVerdictsAfter());
-        for (lanes = compareTiles(tree, block, lanes, verdictsBefore, verdictsAfter); lanes != 0; lanes &= lanes - 1) {
-            compareChangedRivals(
-                    tree, tree.childBlocks[block * WIDTH + Integer.numberOfTrailingZeros(lanes)], certificate, events);
+        for (int row = 0; row < rowCount; row++) {
+            if (rowLanes[row] != 0) {
+                int lanes = rowLanes[row] & curvesAfter.measureBlock(tree.boxes, blocks[row], row);
+                int common =
+                        curvesAfter.classifyTiles(tree.boxes, blocks[row], row, events.getCommonRivalCount(), lanes);
+                rowLanes[row] = lanes;
+                rowsBefore[row] = TileBlock.combineVerdicts(common, rowsBefore[row]);
+                rowsAfter[row] = TileBlock.combineVerdicts(common, rowsAfter[row]);
+            }
         }
     }
 
-    private void compareAllRivals(TileTree tree, int block, @Nullable Events events) {
-        int reachedBefore = before == null ? 0 : before.projectTiles(tilesBefore, tree.balls, block * FLOAT_COUNT);
-        int reachedAfter = after == null ? 0 : after.projectTiles(tilesAfter, tree.balls, block * FLOAT_COUNT);
-        int lanes = (mode == Mode.RESEND_DETAILS ? tree.specialLanes : tree.usedLanes)[block]
-                & (reachedBefore | reachedAfter);
-        if (events != null) {
-            lanes &= events.matchAffected(before != null ? tilesBefore : tilesAfter);
+    private void classifyAllRivals(TileTree tree, int rowCount, @Nullable Events events) {
+        int[] selectedLanes = mode == Mode.RESEND_DETAILS ? tree.specialLanes : tree.usedLanes;
+        for (int row = 0; row < rowCount; row++) {
+            // The reached tiles, until the verdicts replace them.
+            rowsBefore[row] = before == null ? 0 : curvesBefore.measureBlock(tree.boxes, blocks[row], row);
+            rowsAfter[row] = after == null ? 0 : curvesAfter.measureBlock(tree.boxes, blocks[row], row);
+            rowLanes[row] = selectedLanes[blocks[row]] & (rowsBefore[row] | rowsAfter[row]);
         }
-        if (lanes == 0) {
-            return;
+        for (int row = 0; row < rowCount && events != null; row++) {
+            rowLanes[row] &= events.matchAffected(after != null ? curvesAfter : curvesBefore, tree.boxes, blocks[row]);
         }
-        int verdictsBefore = classifyTiles(before, tilesBefore, lanes & reachedBefore);
-        int verdictsAfter = classifyTiles(after, tilesAfter, lanes & reachedAfter);
-        for (lanes = compareTiles(tree, block, lanes, verdictsBefore, verdictsAfter); lanes != 0; lanes &= lanes - 1) {
-            compareAllRivals(tree, tree.childBlocks[block * WIDTH + Integer.numberOfTrailingZeros(lanes)], events);
+        for (int row = 0; row < rowCount; row++) {
+            rowsBefore[row] = classifyTiles(before, curvesBefore, tree, row, rowLanes[row] & rowsBefore[row]);
+            rowsAfter[row] = classifyTiles(after, curvesAfter, tree, row, rowLanes[row] & rowsAfter[row]);
         }
     }
 
     /** Returns verdicts in which the truck is pruned outside {@code lanes}. */
-    private static int classifyTiles(@Nullable Certificate certificate, TileBlock tiles, int lanes) {
-        return (certificate == null ? 0 : certificate.classifyTiles(tiles, certificate.getRivalCount(), lanes))
+    private int classifyTiles(
+            @Nullable Certificate certificate, ChartedCurves curves, TileTree tree, int row, int lanes) {
+        if (certificate == null || lanes == 0) {
+            return TileBlock.ALL;
+        }
+        return curves.classifyTiles(tree.boxes, blocks[row], row, certificate.getRivalCount(), lanes)
                 | (~lanes & TileBlock.ALL);
+    }
+
+    /** Handles the classified rows, replaces them with the blocks below that need a comparison, and returns their number. */
+    private int compareRows(TileTree tree, int rowCount) {
+        if (childBlocks.length < WIDTH * rowCount + Long.SIZE) {
+            childBlocks = new int[2 * WIDTH * rowCount + Long.SIZE];
+        }
+        int childCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            int lanes = compareTiles(tree, blocks[row], rowLanes[row], rowsBefore[row], rowsAfter[row]);
+            childCount = Bits.appendIndices(lanes, blocks[row] * WIDTH, childBlocks, childCount);
+        }
+        if (blocks.length < childCount) {
+            blocks = new int[2 * childCount];
+            rowLanes = new int[blocks.length];
+            rowsBefore = new int[blocks.length];
+            rowsAfter = new int[blocks.length];
+        }
+        curvesBefore.reserveRows(childCount);
+        curvesAfter.reserveRows(childCount);
+        for (int row = 0; row < childCount; row++) {
+            blocks[row] = tree.childBlocks[childBlocks[row]];
+        }
+        return childCount;
     }
 
     /** Records the changes in the decided tiles and single pickups of {@code lanes}, and returns the other lanes. */
@@ -186,7 +246,7 @@ final class AnswerTracker {
                 & ~(bothPruned
                         | (bothCertain
                                 & (isTruckChanged ? ~(tree.specialLanes[block] | tree.windowLanes[block]) : -1)));
-        int decided = (verdictsBefore | verdictsBefore >>> WIDTH) & (verdictsAfter | verdictsAfter >>> WIDTH);
+        int decided = TileBlock.maskDecided(verdictsBefore) & TileBlock.maskDecided(verdictsAfter);
         int deferred = unsettled & ~decided & tree.innerLanes[block];
         for (int rest = unsettled & ~deferred; rest != 0; rest &= rest - 1) {
             int lane = Integer.numberOfTrailingZeros(rest);
@@ -249,66 +309,79 @@ final class AnswerTracker {
         if (first == endPlain) {
             return;
         }
-        if (evaluator.pickups.size == WIDTH) {
-            comparePending(tree);
+        if (queue.getNext().laneCount == WIDTH) {
+            submitPending(tree);
         }
-        // The first query has the lowest cutoff, so its evaluation serves all.
-        int lane = evaluator.pickups.appendQuery(tree.queries[first]);
-        firstPendingQueries[lane] = first;
-        endPendingQueries[lane] = endPlain;
-        pendingVerdictsBefore |= TileBlock.encodeVerdict(verdictBefore, lane);
-        pendingVerdictsAfter |= TileBlock.encodeVerdict(verdictAfter, lane);
+        PickupComparison pending = queue.getNext();
+        int lane = pending.laneCount++;
+        BoxBlocks.copyBox(tree.boxes, tile, pendingBoxes, lane);
+        pending.firstQueries[lane] = first;
+        pending.endQueries[lane] = endPlain;
+        pending.verdictsBefore |= TileBlock.encodeVerdict(verdictBefore, lane);
+        pending.verdictsAfter |= TileBlock.encodeVerdict(verdictAfter, lane);
     }
 
-    private void comparePending(TileTree tree) {
-        if (!tryCompareChangedRivals(tree)) {
-            evaluator.evaluatePickups(owner, true, before, pendingVerdictsBefore, valuesBefore);
-            evaluator.evaluatePickups(owner, false, after, pendingVerdictsAfter, valuesAfter);
+    /** Lists the undecided rivals of the pending pickups. It overwrites row 0 of the curves, whose verdicts must be known. */
+    private void submitPending(TileTree tree) {
+        PickupComparison pending = queue.getNext();
+        pending.owner = owner;
+        pending.reportedOwner = reportedOwner;
+        pending.isTruckChanged = isTruckChanged;
+        pending.canShareProduct = onlyEvents != null;
+        int lanesBefore = pending.maskUndecided(pending.verdictsBefore);
+        int lanesAfter = pending.maskUndecided(pending.verdictsAfter);
+        int commonCount = onlyEvents == null ? 0 : onlyEvents.getCommonRivalCount();
+        if (after != null) {
+            var _ = curvesAfter.measureBlock(pendingBoxes, 0, 0);
         }
-        for (int lane = 0; lane < evaluator.pickups.size; lane++) {
-            if (valuesBefore[lane] != valuesAfter[lane] || isTruckChanged) {
-                changes.addAtPickup(
-                        tree,
-                        firstPendingQueries[lane],
-                        endPendingQueries[lane],
-                        reportedOwner,
-                        valuesBefore[lane],
-                        valuesAfter[lane]);
+        pending.firstCommonRival = queue.getRivalCount();
+        addUndecidedRivals(after, curvesAfter, 0, commonCount, lanesBefore | lanesAfter);
+        pending.firstRivalBefore = queue.getRivalCount();
+        if (onlyEvents != null) {
+            addDepartedRivals(pending, onlyEvents, lanesBefore);
+        } else if (before != null) {
+            var _ = curvesBefore.measureBlock(pendingBoxes, 0, 0);
+            addUndecidedRivals(before, curvesBefore, 0, before.getRivalCount(), lanesBefore);
+        }
+        pending.firstRivalAfter = queue.getRivalCount();
+        addUndecidedRivals(after, curvesAfter, commonCount, after == null ? 0 : after.getRivalCount(), lanesAfter);
+        pending.endRival = queue.getRivalCount();
+        queue.submitNext(tree);
+    }
+
+    private void addDepartedRivals(PickupComparison pending, Events events, int lanes) {
+        for (int event = 0; event < events.getExposedCount(); event++) {
+            int rival = events.getRivalSlot(event);
+            // Another part of its truck may be among the common rivals.
+            pending.canShareProduct &= !rows.isPart(rival);
+            int undecidedLanes = lanes & events.matchUncertainBefore(curvesAfter, pendingBoxes, event);
+            if (undecidedLanes != 0) {
+                queue.addRival(rival, undecidedLanes);
             }
         }
-        evaluator.pickups.clear();
-        pendingVerdictsBefore = 0;
-        pendingVerdictsAfter = 0;
     }
 
-    /** Evaluates the pending block with one product over the common rivals. Returns false if it must be evaluated in full. */
-    private boolean tryCompareChangedRivals(TileTree tree) {
-        if (commonRivalCount < 0
-                || evaluator.pickups.size < Evaluator.MIN_BLOCK_SIZE
-                || before == null
-                || after == null) {
-            return false;
-        }
-        if (!hasRivalChanges && !rivalChanges.tryCompare(before, after, commonRivalCount)) {
-            commonRivalCount = -1;
-            return false;
-        }
-        hasRivalChanges = true;
-        evaluator.comparePickups(owner, rivalChanges, valuesBefore, valuesAfter);
-        // A window counts its members, so no rounding may decide a membership otherwise than a scan would.
-        for (int lane = 0; lane < evaluator.pickups.size && tree.windowQueries.length > 0; lane++) {
-            if (isNearMembership(tree, lane, valuesBefore[lane]) || isNearMembership(tree, lane, valuesAfter[lane])) {
-                return false;
+    /** Adds the rivals with a list index in [from, to) that may dominate a fix in some of the pending {@code lanes}. */
+    private void addUndecidedRivals(
+            @Nullable Certificate certificate, ChartedCurves curves, int from, int to, int lanes) {
+        int step = Species.FLOATS.length();
+        for (int first = from & -step; first < to && certificate != null; first += step) {
+            int selected = (int) (Species.maskLanes(to - first) & ~Species.maskLanes(Math.max(0, from - first)));
+            int undecided = 0;
+            for (int rest = lanes; rest != 0; rest &= rest - 1) {
+                int matches =
+                        selected & curves.matchUncertain(pendingBoxes, Integer.numberOfTrailingZeros(rest), first);
+                undecided |= matches;
+                for (; matches != 0; matches &= matches - 1) {
+                    lanesByRival[Integer.numberOfTrailingZeros(matches)] |= Integer.lowestOneBit(rest);
+                }
+            }
+            for (; undecided != 0; undecided &= undecided - 1) {
+                int index = Integer.numberOfTrailingZeros(undecided);
+                queue.addRival(certificate.getRivalSlot(first + index), lanesByRival[index]);
+                lanesByRival[index] = 0;
             }
         }
-        return true;
-    }
-
-    private boolean isNearMembership(TileTree tree, int lane, double value) {
-        int first = firstPendingQueries[lane];
-        int end = endPendingQueries[lane];
-        return tree.findFirstAbove(first, end, value - MAX_ROUNDING_ERROR, QueryParameters.TRACKING_MARGIN)
-                < tree.findFirstAbove(first, end, value + MAX_ROUNDING_ERROR, QueryParameters.TRACKING_MARGIN);
     }
 
     private void compareSpecial(TileTree tree, int index, Verdict verdictBefore, Verdict verdictAfter) {

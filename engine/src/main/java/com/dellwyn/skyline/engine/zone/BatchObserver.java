@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.certificate.ChartedCurves;
 import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.index.TruckTable;
@@ -24,6 +25,7 @@ final class BatchObserver implements CertifiedFleet.Listener {
     private final StoredAnswers stored;
     private final DirtyPairs dirty = new DirtyPairs();
     private final TileBlock scratch = new TileBlock();
+    private final ChartedCurves curves = new ChartedCurves();
     private final LongArrayList verdictRecords = new LongArrayList();
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
 
@@ -45,7 +47,13 @@ final class BatchObserver implements CertifiedFleet.Listener {
         this.queries = queries;
         this.verdictMap = verdictMap;
         this.stored = stored;
-        tracker = new AnswerTracker(new Evaluator(owners, parts, meter), rows, queries, changes, dirty);
+        tracker = new AnswerTracker(
+                new Evaluator(owners, parts, meter),
+                new ComparisonQueue(owners, parts, meter, changes),
+                rows,
+                queries,
+                changes,
+                dirty);
     }
 
     @Override
@@ -83,15 +91,16 @@ final class BatchObserver implements CertifiedFleet.Listener {
 
     @Override
     public int countReachedPickups(Certificate certificate, int limit) {
-        return queries.getTree().countReachedPickups(0, certificate, scratch, limit);
+        return queries.getTree().countReachedPickups(certificate, curves, limit);
     }
 
     long countBytes() {
         return changes.countBytes() + dirty.countBytes();
     }
 
-    /** Hands over the verdicts and the dirty pairs. Call it when no worker runs. */
+    /** Completes the changes, and hands over the verdicts and the dirty pairs. Call it when no worker runs. */
     void flush() {
+        tracker.flush();
         verdictMap.applyRecords(verdictRecords);
         verdictRecords.clear();
         verdictRecords.trim(ZoneTrucks.MAX_RETAINED_COUNT);

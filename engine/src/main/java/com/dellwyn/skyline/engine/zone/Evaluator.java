@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.certificate.Certificate;
-import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.certificate.Verdict;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
@@ -16,10 +15,6 @@ final class Evaluator {
     /** Fewer undecided pickups are evaluated one at a time. */
     static final int MIN_BLOCK_SIZE = 2;
 
-    /** The plain queries of {@link #evaluatePickups}. */
-    final PickupBlock pickups;
-
-    private final BlockEvaluator blockEvaluator;
     private final TruckOwners owners;
     private final PartTable parts;
     private final WorkMeter meter;
@@ -29,8 +24,6 @@ final class Evaluator {
     private final FactorList factors;
 
     Evaluator(TruckOwners owners, PartTable parts, WorkMeter meter) {
-        blockEvaluator = new BlockEvaluator(owners, parts);
-        pickups = blockEvaluator.pickups;
         factors = new FactorList(owners);
         this.meter = meter;
         this.owners = owners;
@@ -62,47 +55,11 @@ final class Evaluator {
             for (int position = 0; position < rivals.size(); position++) {
                 factors.addRival(parts.getOwner(rivals.getInt(position)), 1);
             }
-            factors.sortRivals(isPrevious);
         }
         probability.reset(readTruck(owner, isPrevious), parameters.pickup(), parameters.maxSquaredChord());
-        double value = probability.getValue();
-        for (int position = 0; position < factors.size() && value >= parameters.getCutoff(); position++) {
-            int rival = factors.getRival(position);
-            if (position == 0 || rival != factors.getRival(position - 1)) {
-                int count = owners.getTruckCount(rival, isPrevious) - (rival == owner ? 1 : 0);
-                probability.addRivals(readTruck(rival, isPrevious), count);
-                value = probability.getValue();
-            }
-        }
+        double value = factors.applyRivals(probability, owner, isPrevious, parameters.getCutoff());
         meter.addWork(owner, probability.takeWork());
         return value >= parameters.getCutoff() ? value : 0;
-    }
-
-    /** Sets {@code result} by lane of {@link #pickups} to what {@link #evaluate} returns, or to a value below the lane's cutoff. */
-    void evaluatePickups(
-            int owner, boolean isPrevious, @Nullable Certificate certificate, int verdicts, double[] result) {
-        int scalarLanes = pickups.getLanes();
-        int undecidedLanes = scalarLanes & ~(verdicts | verdicts >>> TileBlock.WIDTH);
-        if (certificate != null && Integer.bitCount(undecidedLanes) >= MIN_BLOCK_SIZE) {
-            blockEvaluator.evaluateLanes(owner, isPrevious, certificate, undecidedLanes, result);
-            meter.addWork(owner, blockEvaluator.probability.takeWork());
-            scalarLanes ^= undecidedLanes;
-        }
-        for (; scalarLanes != 0; scalarLanes &= scalarLanes - 1) {
-            int lane = Integer.numberOfTrailingZeros(scalarLanes);
-            result[lane] = evaluate(
-                    owner,
-                    isPrevious,
-                    certificate,
-                    TileBlock.getVerdict(verdicts, lane),
-                    pickups.queries[lane].parameters);
-        }
-    }
-
-    /** Like {@link #evaluatePickups} for both sides of {@code changes}, but a value may differ from its result in the last bit. */
-    void comparePickups(int owner, RivalChanges changes, double[] resultBefore, double[] resultAfter) {
-        blockEvaluator.compareLanes(owner, changes, pickups.getLanes(), resultBefore, resultAfter);
-        meter.addWork(owner, blockEvaluator.probability.takeWork());
     }
 
     /** Returns whether a client must be told. {@code resends} asks for a member also if its probability is the same. */

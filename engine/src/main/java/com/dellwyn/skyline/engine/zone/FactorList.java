@@ -14,6 +14,8 @@ final class FactorList {
     private final IntArrayList rivals = new IntArrayList();
     private final IntArrayList laneMasks = new IntArrayList();
 
+    private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
+
     /** Each has a rival's hash above its index in {@code rivals}. */
     private final LongArrayList keys = new LongArrayList();
 
@@ -35,9 +37,31 @@ final class FactorList {
         laneMasks.add(lanes);
     }
 
+    /**
+     * Applies the rivals to {@code probability}, which has the fixes of {@code owner}. Returns its value, which is only an upper bound if
+     * it is below {@code cutoff}.
+     */
+    double applyRivals(Probability probability, int owner, boolean isPublished, double cutoff) {
+        sortRivals(isPublished);
+        double value = probability.getValue();
+        for (int position = 0; position < size() && value >= cutoff; position++) {
+            int rival = getRival(position);
+            if (position == 0 || rival != getRival(position - 1)) {
+                int count = owners.getTruckCount(rival, isPublished) - (rival == owner ? 1 : 0);
+                probability.addRivals(owners.readTruck(rival, isPublished, buffer), count);
+                value = probability.getValue();
+            }
+        }
+        return value;
+    }
+
     /** Must precede the getters. The entries of one owner become adjacent. */
     void sortRivals(boolean isPublished) {
         keys.clear();
+        if (size() == 1) {
+            keys.add(0);
+            return;
+        }
         for (int index = 0; index < size(); index++) {
             keys.add((long) owners.getHash(rivals.getInt(index), isPublished) << Integer.SIZE | index);
         }

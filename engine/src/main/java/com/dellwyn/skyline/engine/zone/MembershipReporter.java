@@ -2,7 +2,7 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertificateStore;
-import com.dellwyn.skyline.engine.certificate.TileBlock;
+import com.dellwyn.skyline.engine.certificate.ChartedCurves;
 import com.dellwyn.skyline.engine.zone.TruckOwners.Cohort;
 import java.util.BitSet;
 
@@ -20,7 +20,7 @@ final class MembershipReporter {
     private final PartTable parts;
     private final BatchObserver observer;
     private final Certificate view = new Certificate();
-    private final TileBlock scratch = new TileBlock();
+    private final ChartedCurves scratch = new ChartedCurves();
     private final BitSet reachedQueries = new BitSet();
 
     MembershipReporter(CertificateStore certificates, PartTable parts, BatchObserver observer) {
@@ -46,7 +46,7 @@ final class MembershipReporter {
         for (int part = parts.getFirstPart(cohort.owner()); part != PartTable.NONE; part = parts.getNextPart(part)) {
             certificates.view(part, view);
             if (!view.isClosed()) {
-                tree.markReachedQueries(0, view, scratch, reason == Reason.NEW_RECORD, reachedQueries);
+                tree.markReachedQueries(view, scratch, reason == Reason.NEW_RECORD, reachedQueries);
             }
         }
         for (int index = reachedQueries.nextSetBit(0); index >= 0; index = reachedQueries.nextSetBit(index + 1)) {

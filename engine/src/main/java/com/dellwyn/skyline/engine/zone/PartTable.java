@@ -49,7 +49,7 @@ final class PartTable {
     }
 
     void prefetchOwners(Prefetcher prefetcher, IntArrayList parts, int position) {
-        prefetcher.prefetchColumn(ownersByPart.elements(), parts, position);
+        prefetcher.prefetchRows(ownersByPart.elements(), 1, parts, position);
     }
 
     int getFirstPart(int owner) {

@@ -50,18 +50,26 @@ final class PickupBlock {
         return size++;
     }
 
+    /** Adds a lane without a query and without a limit of the distance, for {@link BlockProbability} only. */
+    void appendPickup(Point pickup, double cutoff) {
+        writeLane(size++, pickup, Long.MAX_VALUE, cutoff);
+    }
+
     /** Must follow the last {@link #addQuery}. */
     void fillColumns() {
         for (int lane = 0; lane < size && !hasColumns; lane++) {
             Query query = queries[lane];
-            Point pickup = query.parameters.pickup();
             TileBlock.writeTile(tiles, lane, query.getDirection(), 0);
-            xs[lane] = -2L * pickup.x();
-            ys[lane] = -2L * pickup.y();
-            zs[lane] = -2L * pickup.z();
-            maxKeys[lane] = query.parameters.maxSquaredChord() - pickup.computeSquaredChord(0, 0, 0);
-            cutoffs[lane] = query.cutoff;
+            writeLane(lane, query.parameters.pickup(), query.parameters.maxSquaredChord(), query.cutoff);
         }
         hasColumns = true;
+    }
+
+    private void writeLane(int lane, Point pickup, long maxSquaredChord, double cutoff) {
+        xs[lane] = -2L * pickup.x();
+        ys[lane] = -2L * pickup.y();
+        zs[lane] = -2L * pickup.z();
+        maxKeys[lane] = maxSquaredChord - pickup.computeSquaredChord(0, 0, 0);
+        cutoffs[lane] = cutoff;
     }
 }

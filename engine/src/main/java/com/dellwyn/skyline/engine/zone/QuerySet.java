@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.engine.zone;
 
+import com.dellwyn.skyline.engine.geometry.Chart;
+import com.dellwyn.skyline.engine.geometry.Tile;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,12 @@ final class QuerySet {
     /** The queries that were added or removed since the tree was current. A move is both. */
     private final List<Query> changedQueries = new ArrayList<>();
 
+    private final Chart chart;
     private @Nullable TileTree tree;
+
+    QuerySet(Tile zone) {
+        chart = Chart.centreOn(zone);
+    }
 
     int getQueryCount() {
         return queries.size();
@@ -28,7 +35,7 @@ final class QuerySet {
             changedQueries.clear();
         }
         if (tree == null) {
-            tree = new TileTree(queries);
+            tree = new TileTree(chart, queries);
         }
         return tree;
     }

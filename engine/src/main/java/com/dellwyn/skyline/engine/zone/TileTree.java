@@ -3,9 +3,12 @@ package com.dellwyn.skyline.engine.zone;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.FLOAT_COUNT;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.WIDTH;
 
+import com.dellwyn.skyline.engine.certificate.BoxBlocks;
 import com.dellwyn.skyline.engine.certificate.Certificate;
-import com.dellwyn.skyline.engine.certificate.TileBlock;
+import com.dellwyn.skyline.engine.certificate.ChartedCurves;
+import com.dellwyn.skyline.engine.geometry.Chart;
 import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.index.Selection;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongComparator;
@@ -14,7 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * A 16-ary tree of round tiles around the pickups of a zone, down to single pickups. The children of a tile
+ * A 16-ary tree of rectangular tiles around the pickups of a zone, down to single pickups. The children of a tile
  * are one block, and block 0 is the top. Tile {@code block * WIDTH + lane} holds a range of {@link #queries}. Those of one
  * pickup begin with the plain ones, in ascending order of cutoff, so a truck is a member for a prefix of these.
  */
@@ -25,12 +28,18 @@ final class TileTree {
     /** A partial certificate needs a search and a watch for each member, which cost about two more proofs. */
     private static final int CERTAIN_TILE_WEIGHT = 2;
 
+    /** A move that enlarges a tile's perimeter by more than this factor counts as LONG_MOVE_WEIGHT moves. */
+    private static final float MAX_SHORT_MOVE_GROWTH = 2;
+
+    private static final int LONG_MOVE_WEIGHT = 16;
+
+    final Chart chart;
     final Query[] queries;
     final Query[] detailedQueries;
     final Query[] windowQueries;
 
-    /** The blocks, in the layout of {@link TileBlock}. */
-    float[] balls = new float[FLOAT_COUNT];
+    /** The blocks, in the layout of {@link BoxBlocks}. */
+    float[] boxes = new float[FLOAT_COUNT];
 
     /** By tile, the block of its children, or 0 if all of its queries have the same pickup. */
     int[] childBlocks = new int[WIDTH];
@@ -51,6 +60,9 @@ final class TileTree {
     /** By query index. */
     private final double[] cutoffs;
 
+    /** By query index, the x, y and z of the pickup. A query's own are three cache misses away. */
+    private final int[] pickups;
+
     /** By query index, the number of windows from there on. */
     private final int[] laterWindowCounts;
 
@@ -62,38 +74,48 @@ final class TileTree {
 
     private int moveCount;
     private final double[][] coordinates;
+    private final Point[] points;
     private final long[] keys;
     private final boolean[] isPlainUnordered;
     private final boolean[] isWindowUnordered;
-    private final double[] middle = new double[3];
+
+    /** The minimum and the maximum of each coordinate in the last measured range of keys. */
+    private final double[] extremes = new double[4];
+
     private int blockCount = 1;
 
-    TileTree(List<Query> unordered) {
+    TileTree(Chart chart, List<Query> unordered) {
+        this.chart = chart;
         int queryCount = unordered.size();
-        coordinates = new double[3][queryCount];
+        coordinates = new double[2][queryCount];
+        points = new Point[queryCount];
         keys = new long[queryCount];
         isPlainUnordered = new boolean[queryCount];
         isWindowUnordered = new boolean[queryCount];
         for (int index = 0; index < queryCount; index++) {
             Query query = unordered.get(index);
-            coordinates[0][index] = query.x;
-            coordinates[1][index] = query.y;
-            coordinates[2][index] = query.z;
+            Direction pickup = query.getDirection();
+            coordinates[0][index] = chart.projectOnU(pickup);
+            coordinates[1][index] = chart.projectOnV(pickup);
+            points[index] = query.parameters.pickup();
             isPlainUnordered[index] = query.isPlain;
             isWindowUnordered[index] = query.prefix != null;
             keys[index] = index;
         }
-        fillBlock(0, 0, queryCount);
+        if (queryCount > 0) {
+            fillBlock(0, 0, queryCount);
+        }
         sortEqualPickups(unordered);
         queries = new Query[queryCount];
         cutoffs = new double[queryCount];
+        pickups = new int[3 * queryCount];
         nextSpecialQueries = new int[queryCount];
         laterWindowCounts = new int[queryCount + 1];
         leafTiles = new int[queryCount];
         for (int index = queryCount - 1, nextSpecial = queryCount; index >= 0; index--) {
             queries[index] = unordered.get((int) keys[index]);
             queries[index].treeIndex = index;
-            cutoffs[index] = queries[index].cutoff;
+            copyParameters(index);
             nextSpecial = isPlainUnordered[(int) keys[index]] ? nextSpecial : index;
             nextSpecialQueries[index] = nextSpecial;
             laterWindowCounts[index] = laterWindowCounts[index + 1] + (isWindowUnordered[(int) keys[index]] ? 1 : 0);
@@ -107,6 +129,15 @@ final class TileTree {
                 leafTiles[index] = tile;
             }
         }
+    }
+
+    Point getPickup(int index) {
+        return new Point(pickups[3 * index], pickups[3 * index + 1], pickups[3 * index + 2]);
+    }
+
+    /** Adds the plain query at {@code index} to {@code block}. */
+    void appendPickup(int index, PickupBlock block) {
+        block.appendPickup(getPickup(index), cutoffs[index]);
     }
 
     /** Returns how many of the queries with an index in [firstQuery, endQuery) have a window. */
@@ -140,59 +171,79 @@ final class TileTree {
                 || query.isPlain == (nextSpecialQueries[index] == index)
                 || (!query.isPlain
                         && query.includesDetails
-                                != Arrays.asList(detailedQueries).contains(query))
-                || ++moveCount > queries.length / QUERIES_PER_MOVE + 1) {
+                                != Arrays.asList(detailedQueries).contains(query))) {
             return false;
         }
-        cutoffs[index] = query.cutoff;
-        Direction pickup = new Direction(query.x, query.y, query.z);
-        TileBlock.writeTile(balls, leaf, pickup, 0);
+        copyParameters(index);
+        double u = chart.projectOnU(query.getDirection());
+        double v = chart.projectOnV(query.getDirection());
+        BoxBlocks.writeBox(boxes, leaf, u, u, v, v);
+        boolean isLong = false;
         for (int tile = leaf; tile >= WIDTH; ) {
             tile = parentTiles[tile / WIDTH];
-            TileBlock.enlargeTile(balls, tile, pickup);
+            isLong |= BoxBlocks.enlargeBox(boxes, tile, u, v) > MAX_SHORT_MOVE_GROWTH;
         }
-        return true;
+        moveCount += isLong ? LONG_MOVE_WEIGHT : 1;
+        return moveCount <= queries.length / QUERIES_PER_MOVE + 1;
     }
 
     /**
-     * Returns the number of pickups below {@code block} for which {@code certificate} lists no witness, plus a weight for each tile in
-     * which it lists no rival at all. From {@code limit} on, the result is only a lower bound.
+     * Returns the number of pickups for which {@code certificate} lists no witness, plus a weight for each tile in which it lists no
+     * rival at all. From {@code limit} on, the result is only a lower bound.
      */
-    int countReachedPickups(int block, Certificate certificate, TileBlock scratch, int limit) {
-        int lanes = usedLanes[block] & certificate.projectTiles(scratch, balls, block * FLOAT_COUNT);
+    int countReachedPickups(Certificate certificate, ChartedCurves scratch, int limit) {
+        scratch.load(certificate, chart);
+        return countReachedPickups(0, certificate.getRivalCount(), scratch, limit);
+    }
+
+    /**
+     * Sets in {@code result} the indices of the queries for which {@code certificate} lists no witness. With {@code skipsPlain} it may
+     * omit plain queries.
+     */
+    void markReachedQueries(Certificate certificate, ChartedCurves scratch, boolean skipsPlain, BitSet result) {
+        scratch.load(certificate, chart);
+        markReachedQueries(0, certificate.getRivalCount(), scratch, skipsPlain ? specialLanes : usedLanes, result);
+    }
+
+    private int countReachedPickups(int block, int rivalCount, ChartedCurves curves, int limit) {
+        int lanes = usedLanes[block] & curves.measureBlock(boxes, block, 0);
         if (lanes == 0) {
             return 0;
         }
-        int verdicts = certificate.classifyTiles(scratch, certificate.getRivalCount(), lanes);
+        int verdicts = curves.classifyTiles(boxes, block, 0, rivalCount, lanes);
         lanes &= ~verdicts;
         int count = Integer.bitCount(lanes & ~innerLanes[block])
                 + CERTAIN_TILE_WEIGHT * Integer.bitCount(lanes & verdicts >>> WIDTH);
         for (lanes &= innerLanes[block]; lanes != 0 && count < limit; lanes &= lanes - 1) {
             count += countReachedPickups(
                     childBlocks[block * WIDTH + Integer.numberOfTrailingZeros(lanes)],
-                    certificate,
-                    scratch,
+                    rivalCount,
+                    curves,
                     limit - count);
         }
         return count;
     }
 
-    /**
-     * Sets in {@code result} the indices of the queries below {@code block} for which {@code certificate} lists no witness. With
-     * {@code skipsPlain} it may omit plain queries.
-     */
-    void markReachedQueries(int block, Certificate certificate, TileBlock scratch, boolean skipsPlain, BitSet result) {
-        int lanes = (skipsPlain ? specialLanes : usedLanes)[block]
-                & certificate.projectTiles(scratch, balls, block * FLOAT_COUNT);
-        lanes &= lanes == 0 ? 0 : ~certificate.classifyTiles(scratch, certificate.getRivalCount(), lanes);
+    private void markReachedQueries(
+            int block, int rivalCount, ChartedCurves curves, int[] selectedLanes, BitSet result) {
+        int lanes = selectedLanes[block] & curves.measureBlock(boxes, block, 0);
+        lanes &= ~curves.classifyTiles(boxes, block, 0, rivalCount, lanes);
         for (; lanes != 0; lanes &= lanes - 1) {
             int tile = block * WIDTH + Integer.numberOfTrailingZeros(lanes);
             if (childBlocks[tile] == 0) {
                 result.set(firstQueries[tile], endQueries[tile]);
             } else {
-                markReachedQueries(childBlocks[tile], certificate, scratch, skipsPlain, result);
+                markReachedQueries(childBlocks[tile], rivalCount, curves, selectedLanes, result);
             }
         }
+    }
+
+    private void copyParameters(int index) {
+        Point pickup = queries[index].parameters.pickup();
+        pickups[3 * index] = pickup.x();
+        pickups[3 * index + 1] = pickup.y();
+        pickups[3 * index + 2] = pickup.z();
+        cutoffs[index] = queries[index].cutoff;
     }
 
     private void sortEqualPickups(List<Query> unordered) {
@@ -233,41 +284,44 @@ final class TileTree {
         addTiles(block, split, to, tileCount - tileCount / 2);
     }
 
-    /** Returns the axis along which the pickups spread most, or -1 if they are equal, and sets {@code middle}. */
+    /** Returns the axis along which the pickups spread most, or -1 if they are equal, and sets {@code extremes}. */
     private int findWidestAxis(int from, int to) {
-        int widestAxis = -1;
-        double widestSpread = 0;
-        for (int axis = 0; axis < 3; axis++) {
-            double minimum = 1;
-            double maximum = -1;
-            for (int index = from; index < to; index++) {
+        for (int axis = 0; axis < coordinates.length; axis++) {
+            double minimum = coordinates[axis][(int) keys[from]];
+            double maximum = minimum;
+            for (int index = from + 1; index < to; index++) {
                 // Math.min and Math.max are several times slower, because of their rules for NaN and zeros.
                 double value = coordinates[axis][(int) keys[index]];
                 minimum = value < minimum ? value : minimum;
                 maximum = value > maximum ? value : maximum;
             }
-            middle[axis] = (minimum + maximum) / 2;
-            if (maximum - minimum > widestSpread) {
-                widestAxis = axis;
-                widestSpread = maximum - minimum;
+            extremes[2 * axis] = minimum;
+            extremes[2 * axis + 1] = maximum;
+        }
+        double spreadU = extremes[1] - extremes[0];
+        double spreadV = extremes[3] - extremes[2];
+        return spreadV > spreadU ? 1 : spreadU > 0 || !hasEqualPoints(from, to) ? 0 : -1;
+    }
+
+    /** Two points on one ray from the Earth's centre have the same coordinates in the chart. */
+    private boolean hasEqualPoints(int from, int to) {
+        for (int index = from + 1; index < to; index++) {
+            if (!points[(int) keys[index]].equals(points[(int) keys[from]])) {
+                return false;
             }
         }
-        return widestAxis;
+        return true;
     }
 
     private void addTile(int block, int from, int to, boolean isSinglePickup) {
         int lane = Integer.bitCount(usedLanes[block]);
         usedLanes[block] |= 1 << lane;
-        Direction centre = Direction.normalize(middle[0], middle[1], middle[2]);
-        double radius = 0;
         for (int index = from; index < to; index++) {
             int query = (int) keys[index];
-            radius = Math.max(
-                    radius, centre.computeChord(coordinates[0][query], coordinates[1][query], coordinates[2][query]));
             specialLanes[block] |= isPlainUnordered[query] ? 0 : 1 << lane;
             windowLanes[block] |= isWindowUnordered[query] ? 1 << lane : 0;
         }
-        TileBlock.writeTile(balls, block * WIDTH + lane, centre, radius);
+        BoxBlocks.writeBox(boxes, block * WIDTH + lane, extremes[0], extremes[1], extremes[2], extremes[3]);
         firstQueries[block * WIDTH + lane] = from;
         endQueries[block * WIDTH + lane] = to;
         if (!isSinglePickup) {
@@ -282,7 +336,7 @@ final class TileTree {
     private int allocateBlock() {
         if (blockCount == usedLanes.length) {
             int capacity = 2 * blockCount + keys.length / (WIDTH - 2);
-            balls = Arrays.copyOf(balls, capacity * FLOAT_COUNT);
+            boxes = Arrays.copyOf(boxes, capacity * FLOAT_COUNT);
             childBlocks = Arrays.copyOf(childBlocks, capacity * WIDTH);
             firstQueries = Arrays.copyOf(firstQueries, capacity * WIDTH);
             endQueries = Arrays.copyOf(endQueries, capacity * WIDTH);

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -131,6 +132,12 @@ final class TruckOwners {
     /** The same for an owner that is known to exist. */
     byte[] readTruck(int owner, boolean isPublished, byte[] target) {
         return isGroup(owner) ? getGroup(owner).truck : trucks.readTruck(owner, isPublished, target);
+    }
+
+    /** Prepares {@link #readTruck} and {@link #getHash} for a group of {@code selectedOwners}, from {@code position} on. */
+    void prefetchTrucks(Prefetcher prefetcher, IntArrayList selectedOwners, int position) {
+        prefetcher.prefetchRows(hashes, 2, selectedOwners, position);
+        trucks.current.prefetch(prefetcher, selectedOwners, position, ZoneTrucks.TRUCK_PREFETCH_BYTES);
     }
 
     /** Returns {@link Candidate#hashCriteriaAndFixes} of the result of {@link #readTruck}. */

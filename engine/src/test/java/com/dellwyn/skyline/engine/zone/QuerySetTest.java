@@ -1,11 +1,13 @@
 package com.dellwyn.skyline.engine.zone;
 
-import static com.dellwyn.skyline.engine.certificate.TileBlock.FLOAT_COUNT;
-import static com.dellwyn.skyline.engine.certificate.TileBlock.WIDTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.engine.certificate.BoxBlocks;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Point;
+import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Criteria;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +27,8 @@ final class QuerySetTest {
     };
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final QuerySet set = new QuerySet();
+    private final QuerySet set =
+            new QuerySet(Tile.coverFace(FacePoint.fromE7(0, 0).face()));
     private final List<Query> queries = new ArrayList<>();
 
     @Test
@@ -106,16 +109,14 @@ final class QuerySetTest {
 
     private static void verifyTiles(TileTree tree) {
         for (int tile = 0; tile < tree.firstQueries.length; tile++) {
-            int offset = tile / WIDTH * FLOAT_COUNT + tile % WIDTH;
             for (int index = tree.firstQueries[tile]; index < tree.endQueries[tile]; index++) {
                 QueryParameters parameters = tree.queries[index].parameters;
-                double chord = parameters
-                        .pickup()
-                        .toDirection()
-                        .computeChord(tree.balls[offset], tree.balls[offset + WIDTH], tree.balls[offset + 2 * WIDTH]);
-                assertThat(chord <= tree.balls[offset + 3 * WIDTH])
+                Direction pickup = parameters.pickup().toDirection();
+                assertThat(BoxBlocks.containsPoint(
+                                tree.boxes, tile, tree.chart.projectOnU(pickup), tree.chart.projectOnV(pickup)))
                         .as("the tile contains the pickup")
                         .isTrue();
+                assertThat(tree.getPickup(index)).isEqualTo(parameters.pickup());
                 assertThat(tree.nextSpecialQueries[index] != index).isEqualTo(parameters.isPlain());
             }
         }
