@@ -8,8 +8,8 @@ import com.dellwyn.skyline.bench.measure.Figure;
 import com.dellwyn.skyline.bench.measure.Latency;
 import com.dellwyn.skyline.bench.measure.ResetClassifier;
 import com.dellwyn.skyline.bench.measure.Timeline;
+import com.dellwyn.skyline.bench.transport.Transport;
 import com.dellwyn.skyline.bench.verify.HeldAnswer;
-import com.dellwyn.skyline.client.PackedListener;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The driver's state of one standing query: its cut, its pending moves and, if it is sampled, its answer. */
-final class DrivenQuery implements PackedListener {
+final class DrivenQuery implements Transport.SelectiveListener {
     private final int index;
     private final @Nullable HeldAnswer heldAnswer;
     private final EventLog events;
@@ -84,6 +84,11 @@ final class DrivenQuery implements PackedListener {
                     Figure.ANSWERS_WRONG, () -> "WRONG ANSWER: query %d cannot apply it: %s".formatted(index, e));
         }
         firstAnswer.complete(true);
+    }
+
+    @Override
+    public boolean readsChanges() {
+        return heldAnswer != null;
     }
 
     @Override

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.bench.transport.Transport;
 import com.dellwyn.skyline.bench.verify.HeldAnswer;
 import com.dellwyn.skyline.bench.workload.QueryGenerator;
 import com.dellwyn.skyline.bench.workload.Workload;
+import com.dellwyn.skyline.bench.workload.WorkloadKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,9 @@ final class QueryLoad {
     private static final int BOOKING_WINDOW_COUNT = 2_000;
 
     private static final int MAX_PENDING_SUBSCRIPTIONS = 250;
+    /** Dispatchers all connect within this time, however many of them still wait for an answer. */
+    private static final Duration DISPATCHER_ARRIVAL_DURATION = Duration.ofSeconds(10);
+
     private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofMinutes(2);
 
     private final Workload workload;
@@ -65,8 +69,15 @@ final class QueryLoad {
     void subscribeQueries(Transport transport) throws InterruptedException {
         Semaphore capacity = new Semaphore(MAX_PENDING_SUBSCRIPTIONS);
         List<Subscribe> subscriptions = generator.getQueries();
+        long arrivalStartNanos = System.nanoTime();
+        int overdraftCount = 0;
         for (int index = 0; index < queries.size(); index++) {
-            acquirePermits(capacity, 1);
+            if (workload.kind() == WorkloadKind.DISPATCH) {
+                long dueNanos = arrivalStartNanos + DISPATCHER_ARRIVAL_DURATION.toNanos() * index / queries.size();
+                overdraftCount += capacity.tryAcquire(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS) ? 0 : 1;
+            } else {
+                acquirePermits(capacity, 1);
+            }
             if ((long) index * workload.getConnectionCount() / queries.size() == connections.size()) {
                 connections.add(transport.openConnection());
             }
@@ -78,7 +89,7 @@ final class QueryLoad {
             });
             handles.add(connections.getLast().subscribe(Requests.toRequest(subscriptions.get(index)), query));
         }
-        acquirePermits(capacity, MAX_PENDING_SUBSCRIPTIONS);
+        acquirePermits(capacity, MAX_PENDING_SUBSCRIPTIONS + overdraftCount);
     }
 
     void startMoves(Scheduler scheduler, Timeline timeline) {
@@ -129,7 +140,10 @@ final class QueryLoad {
         if (!capacity.tryAcquire(permitCount, FIRST_ANSWER_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
             throw new IllegalStateException("%d of the first %d queries had no answer after %d s"
                     .formatted(
-                            MAX_PENDING_SUBSCRIPTIONS - capacity.availablePermits(),
+                            queries.stream()
+                                    .limit(handles.size())
+                                    .filter(query -> !query.getFirstAnswer().isDone())
+                                    .count(),
                             handles.size(),
                             FIRST_ANSWER_TIMEOUT.toSeconds()));
         }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.transport;
 
+import com.dellwyn.skyline.api.Answer;
 import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.NameList;
 import com.dellwyn.skyline.api.WatchFrame;
@@ -10,6 +11,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.io.IOException;
+import java.util.function.Predicate;
 
 /**
  * Parses watch frames token by token. Protobuf's own JSON parser first builds a tree, and converts each number through
@@ -22,15 +24,55 @@ final class FrameParser {
 
     private FrameParser() {}
 
-    static WatchFrame parseFrame(String json) {
+    /** Leaves out the upserts and removals of each query for whose id {@code readsChanges} is false. */
+    static WatchFrame parseFrame(byte[] json, Predicate<String> readsChanges) {
         try (JsonParser parser = FACTORY.createParser(json)) {
             parser.nextToken();
             WatchFrame.Builder frame = WatchFrame.newBuilder();
-            mergeObject(parser, frame);
+            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                parser.nextToken();
+                switch (name) {
+                    case "cut_delta" -> {
+                        while (parser.nextToken() != JsonToken.END_ARRAY) {
+                            frame.addCutDelta(parser.getValueAsLong());
+                        }
+                    }
+                    case "answers" -> {
+                        while (parser.nextToken() != JsonToken.END_ARRAY) {
+                            frame.addAnswers(parseAnswer(parser, readsChanges));
+                        }
+                    }
+                    case "sent_at_ms" -> frame.setSentAtMs(parser.getValueAsLong());
+                    case "stale" -> frame.setStale(parser.getBooleanValue());
+                    default -> mergeField(parser, frame, name);
+                }
+            }
             return frame.build();
         } catch (IOException e) {
             throw new IllegalArgumentException("frame is malformed: " + e.getMessage(), e);
         }
+    }
+
+    private static Answer parseAnswer(JsonParser parser, Predicate<String> readsChanges) throws IOException {
+        Answer.Builder answer = Answer.newBuilder();
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            parser.nextToken();
+            switch (name) {
+                case "query_id" -> answer.setQueryId(parser.getText());
+                case "revision" -> answer.setRevision(parser.getIntValue());
+                case "reset" -> answer.setReset(parser.getBooleanValue());
+                case "total_count" -> answer.setTotalCount(parser.getIntValue());
+                case "upserts", "removals" -> {
+                    if (readsChanges.test(answer.getQueryId())) {
+                        mergeField(parser, answer, name);
+                    } else {
+                        parser.skipChildren();
+                    }
+                }
+                default -> mergeField(parser, answer, name);
+            }
+        }
+        return answer.build();
     }
 
     private static void mergeObject(JsonParser parser, Message.Builder message) throws IOException {

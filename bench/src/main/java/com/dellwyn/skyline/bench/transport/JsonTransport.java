@@ -21,7 +21,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 
 /**
  * JSON over HTTP/1.1, and optionally over WebSocket, without retries or reconnects. A truck's updates stay in order
@@ -38,10 +37,7 @@ final class JsonTransport implements Transport {
     private final Endpoints endpoints;
     private final Protocol protocol;
     private final HttpClient http;
-    /** A client has one selector thread for all its sockets, which limits the frames that it can read. */
-    private final List<HttpClient> webSocketClients;
-
-    private final AtomicInteger webSocketCount = new AtomicInteger();
+    private final WebSocketConnector webSockets;
     private final GrpcTransport grpc;
     private final List<BlockingQueue<QueuedUpdate>> queues = new ArrayList<>();
     private final ExecutorService senders = Executors.newFixedThreadPool(QUEUE_COUNT);
@@ -52,9 +48,7 @@ final class JsonTransport implements Transport {
         this.endpoints = endpoints;
         this.protocol = protocol;
         http = endpoints.createHttpClient();
-        webSocketClients = Stream.generate(endpoints::createHttpClient)
-                .limit(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4))
-                .toList();
+        webSockets = new WebSocketConnector(endpoints);
         grpc = new GrpcTransport(endpoints);
         for (int i = 0; i < QUEUE_COUNT; i++) {
             BlockingQueue<QueuedUpdate> queue = new LinkedBlockingQueue<>(2 * MAX_BATCH_SIZE);
@@ -84,8 +78,7 @@ final class JsonTransport implements Transport {
         if (protocol == Protocol.HTTP) {
             return grpc.openConnection();
         }
-        HttpClient client = webSocketClients.get(webSocketCount.getAndIncrement() % webSocketClients.size());
-        return new WebSocketConnection(endpoints, client, selectUrl());
+        return new WebSocketConnection(webSockets, selectUrl());
     }
 
     @Override
@@ -93,7 +86,7 @@ final class JsonTransport implements Transport {
         isClosed = true;
         senders.close();
         http.shutdownNow();
-        webSocketClients.forEach(HttpClient::shutdownNow);
+        webSockets.close();
         grpc.close();
     }
 

@@ -33,6 +33,11 @@ public interface Transport extends AutoCloseable {
         long getReceivedByteCount();
     }
 
+    /** A listener that may use only the cuts and revisions of its query. A transport then need not decode its changes. */
+    interface SelectiveListener extends PackedListener {
+        boolean readsChanges();
+    }
+
     interface QueryHandle {
         /** Moves the pickup, which raises the revision by 1. */
         void move(Pickup pickup);

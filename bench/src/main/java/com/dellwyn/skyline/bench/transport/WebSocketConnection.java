@@ -8,32 +8,54 @@ import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.SyncClock;
 import com.dellwyn.skyline.api.Unsubscribe;
 import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.api.WatchFrame;
-import com.dellwyn.skyline.bench.measure.Cuts;
 import com.dellwyn.skyline.client.PackedListener;
-import java.net.http.HttpClient;
-import java.net.http.WebSocket;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Standing queries as JSON over one WebSocket. When the socket closes, its queries fail. */
-final class WebSocketConnection implements Transport.Connection, WebSocket.Listener {
+/**
+ * Standing queries as JSON over one WebSocket. Like the client libraries, it asks for cuts as differences and for
+ * timestamps. When the socket closes, its queries fail.
+ */
+final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> implements Transport.Connection {
     private final Map<String, PackedListener> listeners = new ConcurrentHashMap<>();
     private final AtomicLong receivedByteCount = new AtomicLong();
     private final AtomicLong queryCount = new AtomicLong();
-    private final StringBuilder partialMessage = new StringBuilder();
-    /** A WebSocket accepts one send at a time, so each is chained to the previous one. */
-    private CompletableFuture<WebSocket> lastSend;
+    private final Channel channel;
 
-    WebSocketConnection(Endpoints endpoints, HttpClient http, String baseUrl) {
-        lastSend = endpoints.openWebSocket(http, baseUrl, this);
+    // Confined to the channel's event loop.
+    /** The commands that wait for the handshake, or null after it. */
+    private @Nullable List<String> queuedCommands = new ArrayList<>();
+
+    private @Nullable String failure;
+    private long[] cut = {};
+
+    WebSocketConnection(WebSocketConnector connector, String baseUrl) {
+        ChannelFuture connection = connector.connectSocket(baseUrl, this);
+        channel = connection.channel();
+        connection.addListener(result -> {
+            if (!result.isSuccess()) {
+                failQueries(result.cause().toString());
+            }
+        });
     }
 
     @Override
@@ -63,44 +85,68 @@ final class WebSocketConnection implements Transport.Connection, WebSocket.Liste
     }
 
     @Override
-    public @Nullable CompletionStage<?> onText(WebSocket socket, CharSequence data, boolean isLast) {
-        // Generated truck ids are ASCII, so one character is one byte.
-        receivedByteCount.addAndGet(data.length());
-        partialMessage.append(data);
-        if (isLast) {
-            onFrame(FrameParser.parseFrame(partialMessage.toString()));
-            partialMessage.setLength(0);
-            partialMessage.trimToSize();
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        List<String> commands = queuedCommands;
+        if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE && commands != null) {
+            queuedCommands = null;
+            commands.addFirst(Requests.printJson(WatchCommand.newBuilder()
+                    .setSyncClock(SyncClock.getDefaultInstance())
+                    .build()));
+            commands.forEach(json -> context.write(new TextWebSocketFrame(json), context.voidPromise()));
+            context.flush();
         }
-        socket.request(1);
-        return null;
     }
 
     @Override
-    public @Nullable CompletionStage<?> onClose(WebSocket socket, int statusCode, String reason) {
-        failQueries("WebSocket closed with status %d: %s".formatted(statusCode, reason));
-        return null;
+    protected void channelRead0(ChannelHandlerContext context, WebSocketFrame message) {
+        if (message instanceof CloseWebSocketFrame close) {
+            failQueries("WebSocket closed with status %d: %s".formatted(close.statusCode(), close.reasonText()));
+            var _ = context.close();
+        } else {
+            byte[] json = ByteBufUtil.getBytes(message.content());
+            receivedByteCount.addAndGet(json.length);
+            onFrame(FrameParser.parseFrame(json, this::readsChanges));
+        }
     }
 
     @Override
-    public void onError(WebSocket socket, Throwable error) {
+    public void channelInactive(ChannelHandlerContext context) {
+        failQueries("WebSocket closed without a status");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
         failQueries(error.toString());
+        var _ = context.close();
     }
 
-    private synchronized void sendCommand(WatchCommand.Builder command) {
+    private void sendCommand(WatchCommand.Builder command) {
         String json = Requests.printJson(command.build());
-        lastSend = lastSend.thenCompose(socket -> socket.sendText(json, true)).whenCompleteAsync((_, error) -> {
-            if (error != null) {
-                failQueries(error.toString());
+        channel.eventLoop().execute(() -> {
+            if (failure != null) {
+                failQueries(failure);
+            } else if (queuedCommands != null) {
+                queuedCommands.add(json);
+            } else {
+                var _ = channel.writeAndFlush(new TextWebSocketFrame(json), channel.voidPromise());
             }
         });
+    }
+
+    private boolean readsChanges(String queryId) {
+        return !(listeners.get(queryId) instanceof Transport.SelectiveListener listener) || listener.readsChanges();
     }
 
     private void onFrame(WatchFrame frame) {
         if (frame.hasError()) {
             failQuery(frame.getError().getQueryId(), frame.getError());
         }
-        long[] cut = Cuts.toArray(frame.getCutList());
+        if (frame.getCutDeltaCount() > 0) {
+            cut = Arrays.copyOf(cut, frame.getCutDeltaCount());
+            for (int partition = 0; partition < cut.length; partition++) {
+                cut[partition] += frame.getCutDelta(partition);
+            }
+        }
         for (Answer answer : frame.getAnswersList()) {
             PackedListener listener = listeners.get(answer.getQueryId());
             if (listener != null) {
@@ -110,6 +156,7 @@ final class WebSocketConnection implements Transport.Connection, WebSocket.Liste
     }
 
     private void failQueries(String message) {
+        failure = message;
         Error error =
                 Error.newBuilder().setCode("UNAVAILABLE").setMessage(message).build();
         listeners.keySet().forEach(queryId -> failQuery(queryId, error));
@@ -123,6 +170,11 @@ final class WebSocketConnection implements Transport.Connection, WebSocket.Liste
     }
 
     private static PackedAnswer packAnswer(Answer answer) {
+        PackedAnswer.Builder packed =
+                PackedAnswer.newBuilder().setReset(answer.getReset()).setTotalCount(answer.getTotalCount());
+        if (answer.getUpsertsCount() + answer.getRemovalsCount() == 0) {
+            return packed.build();
+        }
         PackedChanges changes = new PackedChanges();
         for (Member member : answer.getUpsertsList()) {
             byte[] id = member.getTruckIdBytes().toByteArray();
@@ -137,10 +189,6 @@ final class WebSocketConnection implements Transport.Connection, WebSocket.Liste
             byte[] id = truckId.getBytes(StandardCharsets.UTF_8);
             changes.addRemoval(id, 0, id.length);
         }
-        return PackedAnswer.newBuilder()
-                .setReset(answer.getReset())
-                .setTotalCount(answer.getTotalCount())
-                .setChanges(changes.drain())
-                .build();
+        return packed.setChanges(changes.drain()).build();
     }
 }

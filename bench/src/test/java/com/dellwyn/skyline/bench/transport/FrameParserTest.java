@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.transport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,8 +17,23 @@ class FrameParserTest {
                   "truck": {"truck_id": "c", "rating": 4.5, "fixes": [{"lat": 1e-7, "lon": -96, "weight": 1}]}}]}]}
                 """;
 
-        assertThat(FrameParser.parseFrame(json))
+        assertThat(FrameParser.parseFrame(json.getBytes(UTF_8), _ -> true))
                 .isEqualTo(Requests.parseJson(json, WatchFrame.newBuilder()).build());
-        assertThatThrownBy(() -> FrameParser.parseFrame("{\"other\": 1}")).hasMessageContaining("other is not a field");
+        assertThatThrownBy(() -> FrameParser.parseFrame("{\"other\": 1}".getBytes(UTF_8), _ -> true))
+                .hasMessageContaining("other is not a field");
+    }
+
+    @Test
+    void omitsOnlyTheChangesOfUnselectedQueries() {
+        String json = """
+                {"cut_delta": [3, -1], "answers": [
+                 {"query_id": "a", "revision": 2, "upserts": [{"truck_id": "x"}], "removals": ["y"], "total_count": 7},
+                 {"query_id": "b", "revision": 3, "upserts": [{"truck_id": "x"}], "removals": ["y"], "total_count": 8}],
+                 "sent_at_ms": 12, "stale": false}
+                """;
+        WatchFrame.Builder expected = Requests.parseJson(json, WatchFrame.newBuilder());
+        expected.getAnswersBuilder(0).clearUpserts().clearRemovals();
+
+        assertThat(FrameParser.parseFrame(json.getBytes(UTF_8), "b"::equals)).isEqualTo(expected.build());
     }
 }
