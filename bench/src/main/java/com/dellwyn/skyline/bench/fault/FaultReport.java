@@ -76,6 +76,7 @@ public final class FaultReport {
                         .count());
         totals.put("handoff_count", checker.countHandoffs());
         totals.put("reads_verified", (long) history.reads.size());
+        totals.put("hold_calls_verified", (long) history.holdCalls.size());
         totals.put("frames_verified", streamFrames().count());
         totals.put("frames_stale", streamFrames().filter(Frame::isStale).count());
         totals.put(

@@ -47,7 +47,7 @@ final class ReadLoad {
     private static final Duration FINAL_TIMEOUT = Duration.ofSeconds(60);
 
     /** The errors that a fault may cause. */
-    private static final Set<Status.Code> TRANSIENT_CODES =
+    static final Set<Status.Code> TRANSIENT_CODES =
             Set.of(Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED, Status.Code.RESOURCE_EXHAUSTED);
 
     private final History history;
@@ -115,7 +115,7 @@ final class ReadLoad {
         }
     }
 
-    private boolean readTruck(String truckId) {
+    boolean readTruck(String truckId) {
         long sentNs = history.getTimeNs();
         GetTruckResponse response = null;
         try {

@@ -37,6 +37,7 @@ final class RecordedLoad implements AutoCloseable {
     private final LoadTasks tasks;
     private final ReadLoad reads;
     private final FeedLoad feeds;
+    private final BookingLoad bookings;
     private final List<MarkedWatch> markedWatches = new ArrayList<>();
     private volatile boolean isClosed;
     private OptionalLong pauseStartNs = OptionalLong.empty();
@@ -56,6 +57,7 @@ final class RecordedLoad implements AutoCloseable {
         writes = new WriteLoad(history, gateways, client, workload);
         watches = new WatchLoad(history, violations, workload);
         reads = new ReadLoad(history, violations, gateways);
+        bookings = new BookingLoad(history, violations, gateways, writes);
         feeds = new FeedLoad(history, feed, violations, gateways);
     }
 
@@ -73,6 +75,7 @@ final class RecordedLoad implements AutoCloseable {
         });
         Thread.ofPlatform().daemon().name("stall-recorder").start(this::recordStalls);
         writes.loadFleet();
+        bookings.startStreams(tasks, reads, workload);
         reads.startStreams(tasks, writes, workload);
         writes.startStreams(tasks);
         watches.startQueries(client, tasks);
@@ -100,6 +103,7 @@ final class RecordedLoad implements AutoCloseable {
 
     /** Stops every stream, and completes the history with the final state. */
     void finishLoad() {
+        bookings.stopStreams();
         tasks.finishTasks();
         writes.waitForResults();
         watches.finishQueries();
@@ -111,6 +115,7 @@ final class RecordedLoad implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        bookings.stopStreams();
         tasks.cancelTasks();
         gateways.close();
         client.close();

@@ -154,6 +154,12 @@ final class WriteLoad {
         return results;
     }
 
+    /** Sends {@code update} through the client library, with the position of a random truck. */
+    void submitJump(Update update, SplittableRandom random) {
+        submitUpdate(
+                stampUpdate(update.toBuilder().addAllFixes(drawPosition(random)).build()), _ -> {});
+    }
+
     /** Returns one of the latest acknowledgements. */
     Optional<UpdateResult> drawRecentResult(SplittableRandom random) {
         return Optional.ofNullable(recentResults.get(random.nextInt(RECENT_WRITE_COUNT)));

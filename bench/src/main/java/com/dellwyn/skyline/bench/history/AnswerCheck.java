@@ -72,6 +72,7 @@ final class AnswerCheck {
         for (ByteString packed : export.packedTrucks()) {
             Update update = PackedRecords.unpackUpdate(packed);
             ModelTruck exported = ModelTruck.ABSENT.applyUpdate(update);
+            exported = update.getHeld() ? exported.toggleHold() : exported;
             if (!exportedIds.add(update.getTruckId())) {
                 differences.add("truck %s is listed twice".formatted(update.getTruckId()));
             } else if (!exported.matchesRecord(feed.findRecord(update.getTruckId(), export.cut()))) {

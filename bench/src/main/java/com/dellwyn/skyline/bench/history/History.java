@@ -84,6 +84,16 @@ public final class History {
             long endNs,
             @Nullable GetTruckResponse response) {}
 
+    /** A hold or a release of the id with {@code holdIndex}. {@code result} is null if the outcome is unknown. */
+    public record HoldCall(
+            String truckId,
+            HoldHistory.Kind kind,
+            int holdIndex,
+            long ttlNs,
+            long sentNs,
+            long endNs,
+            HoldHistory.@Nullable Result result) {}
+
     /** The {@code stale} flag as the gateway sent it, and as the client delivered it. */
     public enum Staleness {
         FRESH,
@@ -156,6 +166,7 @@ public final class History {
     public final Queue<ScheduledWrite> scheduledWrites = new ConcurrentLinkedQueue<>();
 
     public final Queue<Read> reads = new ConcurrentLinkedQueue<>();
+    public final Queue<HoldCall> holdCalls = new ConcurrentLinkedQueue<>();
     public final Queue<QueryTrace> queries = new ConcurrentLinkedQueue<>();
     public final Queue<Restart> restarts = new ConcurrentLinkedQueue<>();
     public final Queue<Sample> samples = new ConcurrentLinkedQueue<>();

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.history;
 
+import com.dellwyn.skyline.bench.history.History.HoldCall;
 import com.dellwyn.skyline.bench.history.History.Read;
 import com.dellwyn.skyline.bench.history.History.Write;
 import java.util.HashSet;
@@ -39,6 +40,8 @@ public final class HistoryChecker {
         Map<String, List<Write>> writes = history.writes.stream()
                 .collect(Collectors.groupingBy(write -> write.parseUpdate().getTruckId()));
         Map<String, List<Read>> reads = history.reads.stream().collect(Collectors.groupingBy(Read::truckId));
+        Map<String, List<HoldCall>> holdCalls =
+                history.holdCalls.stream().collect(Collectors.groupingBy(HoldCall::truckId));
         Set<String> truckIds = new HashSet<>(feed.getTruckIds());
         truckIds.addAll(writes.keySet());
         truckIds.addAll(reads.keySet());
@@ -50,7 +53,10 @@ public final class HistoryChecker {
                         writes.getOrDefault(truckId, List.of()),
                         reads.getOrDefault(truckId, List.of()),
                         maxExpiredSentNs))
-                .filter(truck -> !TruckCheck.checkTruck(truck, violations))
+                .filter(truck -> {
+                    HoldCheck.checkTruck(truck, holdCalls.getOrDefault(truck.truckId(), List.of()), violations);
+                    return !TruckCheck.checkTruck(truck, violations);
+                })
                 .toList();
     }
 }

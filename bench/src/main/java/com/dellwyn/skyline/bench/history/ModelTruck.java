@@ -23,7 +23,7 @@ final class ModelTruck {
     private static final long NEVER_MS = Long.MIN_VALUE;
     private static final double WEIGHT_TOLERANCE = 1e-12;
 
-    static final ModelTruck ABSENT = new ModelTruck(new Update[FIELD_COUNT], NEVER_MS, NEVER_MS, false, 0);
+    static final ModelTruck ABSENT = new ModelTruck(new Update[FIELD_COUNT], NEVER_MS, NEVER_MS, false, false, 0);
 
     /** By field, the update whose value counts. */
     private final @Nullable Update[] sources;
@@ -31,6 +31,7 @@ final class ModelTruck {
     private final long fullUpdateTimeMs;
     private final long removalTimeMs;
     private final boolean isExpired;
+    private final boolean isHeld;
     private final int appliedCount;
 
     private ModelTruck(
@@ -38,11 +39,13 @@ final class ModelTruck {
             long fullUpdateTimeMs,
             long removalTimeMs,
             boolean isExpired,
+            boolean isHeld,
             int appliedCount) {
         this.sources = sources;
         this.fullUpdateTimeMs = fullUpdateTimeMs;
         this.removalTimeMs = removalTimeMs;
         this.isExpired = isExpired;
+        this.isHeld = isHeld;
         this.appliedCount = appliedCount;
     }
 
@@ -77,13 +80,21 @@ final class ModelTruck {
                 nextFullUpdateMs,
                 nextRemovalMs,
                 keepsFixes ? isExpired : update.getExpired(),
+                isHeld,
                 appliedCount + (isApplied ? 1 : 0));
     }
 
     /** Returns the state after an expiry, which is a change only for a truck that is not yet expired. */
     ModelTruck markExpired() {
         return exists() && !isExpired
-                ? new ModelTruck(sources, fullUpdateTimeMs, removalTimeMs, true, appliedCount + 1)
+                ? new ModelTruck(sources, fullUpdateTimeMs, removalTimeMs, true, isHeld, appliedCount + 1)
+                : this;
+    }
+
+    /** Returns the state after the start or the end of a hold. */
+    ModelTruck toggleHold() {
+        return exists()
+                ? new ModelTruck(sources, fullUpdateTimeMs, removalTimeMs, isExpired, !isHeld, appliedCount + 1)
                 : this;
     }
 
@@ -115,6 +126,7 @@ final class ModelTruck {
                 && (sources[AVAILABLE] == null || getSource(AVAILABLE).getAvailable())
                         == (!other.hasAvailable() || other.getAvailable())
                 && isExpired == other.getExpired()
+                && isHeld == other.getHeld()
                 && areFixesEqual(getSource(FIXES).getFixesList(), other.getFixesList());
     }
 
@@ -124,13 +136,14 @@ final class ModelTruck {
                 && fullUpdateTimeMs == other.fullUpdateTimeMs
                 && removalTimeMs == other.removalTimeMs
                 && isExpired == other.isExpired
+                && isHeld == other.isHeld
                 && appliedCount == other.appliedCount
                 && Arrays.equals(sources, other.sources);
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(Arrays.hashCode(sources), fullUpdateTimeMs, removalTimeMs, isExpired, appliedCount);
+        return Objects.hash(Arrays.hashCode(sources), fullUpdateTimeMs, removalTimeMs, isExpired, isHeld, appliedCount);
     }
 
     private boolean exists() {

@@ -19,6 +19,9 @@ public enum Promise {
     LISTING,
     /** The update rules, linearizable reads, the change feed, revisions and error codes. */
     API_RULES,
+    /** Holds, releases and reads are linearizable, no hold expires early, and the feed shows each hold once. */
+    HOLDS,
+
     /** A partition that keeps a majority applies updates before the fault is healed. */
     AVAILABILITY,
     /** No node crashes, and the whole service returns after a fault is healed. */

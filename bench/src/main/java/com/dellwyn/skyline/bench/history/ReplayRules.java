@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The valid steps of a replay of one truck. Each change of the feed is an expiry, or the result of an update that was
+ * The valid steps of a replay of one truck. Each change of the feed is an expiry, the start or end of a hold (which {@link HoldCheck} explains), or the result of an update that was
  * sent and not refused; every acknowledged update is in the replay or superseded there; and the reads are linearizable.
  */
 final class ReplayRules {
@@ -172,10 +172,12 @@ final class ReplayRules {
             return steps.iterator();
         });
         ModelTruck expired = replay.truck().markExpired();
-        List<Step> expiries = expired.isChangeOf(replay.truck()) && expired.matchesRecord(record) && canExpire(expired)
-                ? List.of(createStep(replay, expired, null))
-                : List.of();
-        return Iterators.concat(expiries.iterator(), Iterators.concat(matches));
+        Stream<Step> otherSteps = Stream.of(
+                        canExpire(expired) ? expired : replay.truck(),
+                        replay.truck().toggleHold())
+                .filter(after -> after.isChangeOf(replay.truck()) && after.matchesRecord(record))
+                .map(after -> createStep(replay, after, null));
+        return Iterators.concat(otherSteps.iterator(), Iterators.concat(matches));
     }
 
     private boolean canExpire(ModelTruck truck) {
@@ -224,7 +226,7 @@ final class ReplayRules {
         return states;
     }
 
-    /** {@code cause} is null for an expiry. */
+    /** {@code cause} is null for an expiry or a hold. */
     private Step createStep(Replay previous, ModelTruck truck, @Nullable SentUpdate cause) {
         Feed.Entry entry = entries.get(previous.entryCount());
         var replay = new Replay(

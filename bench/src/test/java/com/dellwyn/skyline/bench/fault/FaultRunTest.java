@@ -49,6 +49,7 @@ final class FaultRunTest {
                 "updates_unknown",
                 "handoff_count",
                 "reads_verified",
+                "hold_calls_verified",
                 "frames_stale",
                 "answers_verified",
                 "exports_verified")) {

@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.bench.simulation.cluster;
+package com.dellwyn.skyline.bench.history;
 
 import com.google.common.math.LongMath;
 import java.util.ArrayDeque;
@@ -18,17 +18,17 @@ import org.jspecify.annotations.Nullable;
  * The holds, releases and reads of one existing truck, and a check that they are linearizable. It follows every state that the
  * calls so far allow (Lowe's just-in-time linearization). A call whose outcome is unknown may take effect at any later time.
  */
-final class HoldHistory {
-    static final long NO_TTL = Long.MAX_VALUE;
+public final class HoldHistory {
+    public static final long NO_TTL = Long.MAX_VALUE;
     private static final int NO_HOLDER = -1;
 
-    enum Kind {
+    public enum Kind {
         HOLD,
         RELEASE,
         READ
     }
 
-    enum Result {
+    public enum Result {
         /** For a read: the truck is not held. */
         OK,
         HELD,
@@ -36,7 +36,7 @@ final class HoldHistory {
     }
 
     /** {@code number} is unique. */
-    record Call(int number, Kind kind, int holdIndex, long sentNs, long ttlNs) {}
+    public record Call(int number, Kind kind, int holdIndex, long sentNs, long ttlNs) {}
 
     /**
      * @param minEndNs the hold may not expire before this time
@@ -81,13 +81,13 @@ final class HoldHistory {
     private Set<State> states = Set.of(new State(NO_HOLDER, 0, new BitSet(), Map.of()));
     private int callCount;
 
-    Call startCall(Kind kind, int holdIndex, long sentNs, long ttlNs) {
+    public Call startCall(Kind kind, int holdIndex, long sentNs, long ttlNs) {
         Call call = new Call(callCount++, kind, holdIndex, sentNs, ttlNs);
         pendingCalls.add(call);
         return call;
     }
 
-    void recordUnknownOutcome(Call call) {
+    public void recordUnknownOutcome(Call call) {
         pendingCalls.remove(call);
         if (call.kind() != Kind.READ) {
             unknownCalls.add(call);
@@ -96,7 +96,7 @@ final class HoldHistory {
     }
 
     /** Returns false if no order of the calls explains {@code result}. */
-    boolean recordResult(Call call, Result result, long nowNs) {
+    public boolean recordResult(Call call, Result result, long nowNs) {
         states = findReachableStates(nowNs).stream()
                 .filter(state -> state.results().get(call) == result)
                 .map(state -> state.replaceResult(call, null))
