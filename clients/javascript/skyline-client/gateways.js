@@ -163,7 +163,7 @@ export class Gateways {
    */
   openSocket(url, token) {
     const protocols = token === undefined ? [] : ["skyline", `bearer.${token}`];
-    return new (this.getWebSocketClass())(`${url.replace(/^http/, "ws")}/v1/watch?cut=delta`, protocols);
+    return new (this.getWebSocketClass())(`${url.replace(/^http/, "ws")}/v1/watch?encoding=compact`, protocols);
   }
 
   /**

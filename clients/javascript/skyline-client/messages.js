@@ -97,7 +97,7 @@
 /** @typedef {Required<Member>} DetailedMember */
 /** @typedef {{cut: number[], stale: boolean, trucks: Member[], total_count: number, hint?: string}} SkylineResponse */
 /** @typedef {{query_id: string, revision: number, reset: boolean, upserts: Member[], removals: string[], resume_token?: string, total_count?: number}} Answer */
-/** @typedef {{cut: number[], cut_delta?: number[], stale: boolean, sent_at_ms: number, answers: Answer[], error?: ApiError}} WatchFrame */
+/** @typedef {{cut: number[], stale: boolean, sent_at_ms: number, answers: Answer[], error?: ApiError}} WatchFrame */
 
 /**
  * @typedef {object} TruckResponse

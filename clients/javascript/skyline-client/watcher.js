@@ -2,6 +2,7 @@
 /** @import {WatchFrame} from "./messages.js" */
 /** @import {StandingQuery} from "./standing-query.js" */
 import { SkylineError, computeBackoffMs } from "./errors.js";
+import { FrameDecoder } from "./frames.js";
 import { createClosedError } from "./gateways.js";
 import { encodeMessage } from "./json.js";
 import { SUSPICION_DELAY_MS, sleepFor } from "./slowness.js";
@@ -265,16 +266,8 @@ export class Watcher {
       this.#syncClock(connection);
       this.#queries.forEach((query) => query.sendCommands());
     };
-    /** @type {number[]} */
-    let cut = [];
-    socket.onmessage = (event) => {
-      /** @type {WatchFrame} */
-      const frame = JSON.parse(event.data);
-      if (frame.cut_delta?.length) {
-        cut = frame.cut_delta.map((difference, partition) => (cut[partition] ?? 0) + difference);
-      }
-      this.#onFrame(connection, frame.cut_delta ? { ...frame, cut } : frame);
-    };
+    const decoder = new FrameDecoder();
+    socket.onmessage = (event) => this.#onFrame(connection, decoder.decodeFrame(event.data));
     socket.onerror = socket.onclose = () => {
       if (connection === this.#connection && !connection.isOpen) {
         void this.#checkAccess(url);

@@ -136,6 +136,24 @@ test("a window stays in its order through updates, moves and a reconnect", async
   await query.waitForAnswer(({ members }) => members.size === 4);
 });
 
+test("a window's members equal those of a one-shot query, also when they return to it", async () => {
+  const fixes = [
+    { lat: 41.8812345, lon: -87.6312345, weight: 0.3 },
+    { lat: -41.9000001, lon: 179.9999999, weight: 2 },
+  ];
+  await client.applyUpdates([
+    createTruck("js-details", "a", { price_per_mile: 1, hours_left: 1, fixes, carrier_id: "A", tags: ["team"] }),
+    createTruck("js-details", "b", { price_per_mile: 2, hours_left: 2 }),
+  ]);
+  const request = { ...createQuery("js-details"), order_by: /** @type {const} */ ("price_per_mile"), limit: 1 };
+  const query = client.subscribe(request);
+  for (const offset of [0, 1, 0]) {
+    query.move({ offset });
+    await waitForTrucks(query, "ab"[offset]);
+    assert.deepEqual([...query.members.values()], (await client.querySkyline({ ...request, offset })).trucks);
+  }
+});
+
 test("filters apply before dominance, and a move replaces or removes each", async () => {
   await client.applyUpdates([
     createTruck("js-filter", "a", { price_per_mile: 1, carrier_id: "A" }),

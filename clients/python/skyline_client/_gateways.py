@@ -168,7 +168,8 @@ class Gateways:
     async def open_socket(self, url: str, token: str | None) -> aiohttp.ClientWebSocketResponse:
         try:
             headers = _create_headers(token)
-            socket = await self._watch_session.ws_connect(f"{url}/v1/watch?cut=delta", headers=headers, max_msg_size=0)
+            watch_url = f"{url}/v1/watch?encoding=compact"
+            socket = await self._watch_session.ws_connect(watch_url, headers=headers, max_msg_size=0)
         except aiohttp.WSServerHandshakeError as cause:
             code = {401: "UNAUTHENTICATED", 403: "PERMISSION_DENIED"}.get(cause.status, "UNAVAILABLE")
             hint = "; a proxy must pass on the Upgrade and Connection headers" if cause.status == 400 else ""

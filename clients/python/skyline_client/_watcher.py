@@ -1,7 +1,6 @@
 import asyncio
 import contextlib
 import itertools
-import json
 import time
 from collections.abc import Mapping
 from typing import Any
@@ -9,6 +8,7 @@ from typing import Any
 import aiohttp
 
 from ._errors import RETRYABLE_CODES, SkylineError, compute_backoff_seconds, create_closed_error
+from ._frames import FrameDecoder
 from ._gateways import Gateways, encode_message
 from ._slowness import SUSPICION_DELAY_SECONDS
 from ._standing_query import StandingQuery
@@ -153,15 +153,9 @@ class Watcher:
             await socket.send_str(await commands.get())
 
     async def _read_frames(self, socket: aiohttp.ClientWebSocketResponse, url: str) -> None:
-        cut: list[int] = []
+        decoder = FrameDecoder()
         while (message := await socket.receive()).type == aiohttp.WSMsgType.TEXT:
-            frame = json.loads(message.data)
-            if delta := frame.get("cut_delta"):
-                # While partitions are added, a cut can also be shorter than the previous one.
-                cut = [sum(pair) for pair in itertools.zip_longest(cut[: len(delta)], delta, fillvalue=0)]
-            if delta is not None:
-                frame["cut"] = cut
-            self._apply_frame(frame)
+            self._apply_frame(decoder.decode_frame(message.data))
         raise SkylineError("UNAVAILABLE", f"the connection to {url} closed")
 
     async def _run_timers(self, url: str) -> None:

@@ -114,6 +114,24 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         query.move({"require_tags": None, "only_carriers": None, "exclude_carriers": None})
         await wait_for_names("a")
 
+    async def test_window_members_equal_those_of_a_one_shot_query_also_when_they_return(self) -> None:
+        fixes = [
+            {"lat": 41.8812345, "lon": -87.6312345, "weight": 0.3},
+            {"lat": -41.9000001, "lon": 179.9999999, "weight": 2},
+        ]
+        await self.client.apply_updates(
+            [
+                create_truck("py-details", "a", price_per_mile=1, hours_left=1, fixes=fixes, tags=["team"]),
+                create_truck("py-details", "b", price_per_mile=2, hours_left=2),
+            ]
+        )
+        query = self.client.subscribe(create_query("py-details", order_by="price_per_mile", limit=1))
+        for offset in (0, 1, 0):
+            query.move({"offset": offset})
+            await query.wait_for_answer(lambda _: list(query.members) == [f"py-details/{'ab'[offset]}"])
+            request = create_query("py-details", order_by="price_per_mile", limit=1, offset=offset)
+            self.assertEqual(list(query.members.values()), (await self.client.query_skyline(request))["trucks"])
+
     async def test_window_stays_in_its_order_through_updates_and_moves(self) -> None:
         levels = {"a": 1, "b": 2, "c": 3, "\uff21": 4, "\U0001f69a": 4}
         await self.client.apply_updates(

@@ -32,7 +32,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Standing queries as JSON over one WebSocket. Like the client libraries, it asks for cuts as differences and for
+ * Standing queries as JSON over one WebSocket. Like the client libraries, it asks for the compact encoding and for
  * timestamps. When the socket closes, its queries fail.
  */
 final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> implements Transport.Connection {
@@ -46,6 +46,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
     private @Nullable List<String> queuedCommands = new ArrayList<>();
 
     private @Nullable String failure;
+    private final FrameParser parser = new FrameParser(this::readsChanges);
     private long[] cut = {};
 
     WebSocketConnection(WebSocketConnector connector, String baseUrl) {
@@ -105,7 +106,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
         } else {
             byte[] json = ByteBufUtil.getBytes(message.content());
             receivedByteCount.addAndGet(json.length);
-            onFrame(FrameParser.parseFrame(json, this::readsChanges));
+            onFrame(parser.parseFrame(json));
         }
     }
 

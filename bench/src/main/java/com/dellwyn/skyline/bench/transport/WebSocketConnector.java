@@ -52,9 +52,9 @@ final class WebSocketConnector implements AutoCloseable {
         }
     }
 
-    /** Returns at once. {@code handler} receives whole messages, with cuts as differences. */
+    /** Returns at once. {@code handler} receives whole messages, in the compact encoding. */
     ChannelFuture connectSocket(String baseUrl, ChannelHandler handler) {
-        URI url = URI.create(baseUrl.replaceFirst("^http", "ws")).resolve("/v1/watch?cut=delta");
+        URI url = URI.create(baseUrl.replaceFirst("^http", "ws")).resolve("/v1/watch?encoding=compact");
         boolean usesTls = url.getScheme().equals("wss");
         int defaultPort = usesTls ? 443 : 80;
         int port = url.getPort() < 0 ? defaultPort : url.getPort();

@@ -4,7 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.api.Answer;
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.WatchFrame;
+import com.dellwyn.skyline.server.gateway.json.CompactFrameWriter;
+import com.dellwyn.skyline.server.gateway.json.JsonWriter;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class FrameParserTest {
@@ -17,10 +23,65 @@ class FrameParserTest {
                   "truck": {"truck_id": "c", "rating": 4.5, "fixes": [{"lat": 1e-7, "lon": -96, "weight": 1}]}}]}]}
                 """;
 
-        assertThat(FrameParser.parseFrame(json.getBytes(UTF_8), _ -> true))
+        assertThat(new FrameParser(_ -> true).parseFrame(json.getBytes(UTF_8)))
                 .isEqualTo(Requests.parseJson(json, WatchFrame.newBuilder()).build());
-        assertThatThrownBy(() -> FrameParser.parseFrame("{\"other\": 1}".getBytes(UTF_8), _ -> true))
+        assertThatThrownBy(() -> new FrameParser(_ -> true).parseFrame("{\"other\": 1}".getBytes(UTF_8)))
                 .hasMessageContaining("other is not a field");
+    }
+
+    /** More trucks than slots, of which some change, and one query whose changes are skipped. */
+    @Test
+    void restoresCompactFrames() {
+        SplittableRandom random = new SplittableRandom(1);
+        CompactFrameWriter writer = new CompactFrameWriter();
+        FrameParser parser = new FrameParser(queryId -> !queryId.equals("q0"));
+        long compactByteCount = 0;
+        long plainByteCount = 0;
+        for (int frameIndex = 0; frameIndex < 1_500; frameIndex++) {
+            WatchFrame.Builder frame = WatchFrame.newBuilder().addCutDelta(frameIndex);
+            for (int queryIndex = 0; queryIndex < 3; queryIndex++) {
+                Answer.Builder answer = frame.addAnswersBuilder()
+                        .setQueryId("q" + queryIndex)
+                        .setRevision(frameIndex)
+                        .setReset(random.nextInt(9) == 0);
+                random.ints(random.nextInt(2), 0, 99).forEach(answer::setTotalCount);
+                random.ints(random.nextInt(2)).forEach(number -> answer.addRemovals("\"" + number));
+                random.ints(random.nextInt(2)).forEach(number -> answer.setResumeToken("a long token " + number));
+                random.ints(random.nextInt(3), 0, 1_500).forEach(index -> answer.addUpserts(drawMember(index, random)));
+            }
+            byte[] json = writer.encodeFrame(frame.build());
+            compactByteCount += json.length;
+            plainByteCount += JsonWriter.encodeMessage(frame.build()).length;
+            frame.getAnswersBuilder(0).clearUpserts().clearRemovals();
+            frame.getAnswersBuilderList().forEach(Answer.Builder::clearResumeToken);
+
+            assertThat(parser.parseFrame(json)).isEqualTo(frame.build());
+        }
+        assertThat(compactByteCount).isLessThan(plainByteCount / 2);
+    }
+
+    private static Member drawMember(int truckIndex, SplittableRandom random) {
+        Member.Builder member = Member.newBuilder().setTruckId("é" + truckIndex).setProbability(random.nextDouble());
+        if (random.nextInt(9) == 0) {
+            return member.build();
+        }
+        SplittableRandom truckRandom = new SplittableRandom(10L * truckIndex + random.nextInt(10) / 9);
+        Truck.Builder truck = member.setExpectedDistanceMiles(random.nextDouble(99))
+                .setFixesObservedAtMs(random.nextInt(10) / 9)
+                .getTruckBuilder()
+                .setTruckId(member.getTruckId())
+                .setPricePerMile(truckRandom.nextInt(9_999) / 1e3)
+                .setAvailable(true);
+        for (int count = truckRandom.nextInt(1, 4); count > 0; count--) {
+            truck.addFixesBuilder()
+                    .setLat(truckRandom.nextInt(-900_000_000, 900_000_001) / 1e7)
+                    .setLon(truckRandom.nextInt(-1_800_000_000, 1_800_000_001) / 1e7)
+                    .setWeight(truckRandom.nextDouble());
+        }
+        if (truckRandom.nextBoolean()) {
+            truck.setEquipment("reefer").setCarrierId("c\n").getTagsBuilder().addNames("team");
+        }
+        return member.build();
     }
 
     @Test
@@ -34,6 +95,7 @@ class FrameParserTest {
         WatchFrame.Builder expected = Requests.parseJson(json, WatchFrame.newBuilder());
         expected.getAnswersBuilder(0).clearUpserts().clearRemovals();
 
-        assertThat(FrameParser.parseFrame(json.getBytes(UTF_8), "b"::equals)).isEqualTo(expected.build());
+        assertThat(new FrameParser("b"::equals).parseFrame(json.getBytes(UTF_8)))
+                .isEqualTo(expected.build());
     }
 }

@@ -43,7 +43,7 @@ final class RouteTable {
         addCall(Scope.QUERY, "GetTruck", "/v1/truck");
         addCall(Scope.QUERY, "QuerySkyline", "/v1/skyline");
         addCall(Scope.QUERY, "ExplainTruck", "/v1/explain");
-        addStream(Scope.QUERY, "Watch", "/v1/watch", "cut");
+        addStream(Scope.QUERY, "Watch", "/v1/watch", "encoding");
         addStream(Scope.QUERY, "WatchPacked", null);
         addCall(Scope.FEED, "ReadChanges", "/v1/changes");
         addCall(Scope.FEED, "GetChanges", "/v1/partitions/:partition/changes", "after");

@@ -50,10 +50,9 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
     /** The answer to the latest ping, while the client does not read. */
     private @Nullable WebSocketFrame deferredPong;
 
-    private WebSocketWatchStream(
-            QueryService queries, EventLoop eventLoop, SendQueue sendQueue, boolean sendsCutDeltas) {
+    private WebSocketWatchStream(QueryService queries, EventLoop eventLoop, SendQueue sendQueue, boolean isCompact) {
         this.sendQueue = sendQueue;
-        this.session = queries.openSession(eventLoop, PlainEncoder.createForJson(sendsCutDeltas), this);
+        this.session = queries.openSession(eventLoop, PlainEncoder.createForJson(isCompact), this);
         var _ = output.whenComplete().whenCompleteAsync((_, _) -> session.close(), eventLoop);
     }
 
@@ -71,7 +70,7 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
                 .build();
         HttpService checkedService = service.decorate((delegate, context, request) -> {
             try {
-                var _ = requestsCutDeltas(context);
+                var _ = requestsCompactFrames(context);
             } catch (StatusRuntimeException e) {
                 return Errors.createResponse(e.getStatus()).toHttpResponse();
             }
@@ -80,19 +79,20 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
         return partialCommands.meterCommands(checkedService, account -> new WholeLengthFields(account)::alignChunk);
     }
 
-    /** Throws INVALID_ARGUMENT for an unknown value of the parameter {@code cut}. */
-    private static boolean requestsCutDeltas(ServiceRequestContext context) {
-        String form = context.queryParams().get("cut", "whole");
-        if (!form.equals("whole") && !form.equals("delta")) {
-            throw Statuses.createInvalidArgument("cut is \"%s\", but must be whole or delta".formatted(form));
+    /** Throws INVALID_ARGUMENT for an unknown value of the parameter {@code encoding}. */
+    private static boolean requestsCompactFrames(ServiceRequestContext context) {
+        String encoding = context.queryParams().get("encoding", "plain");
+        if (!encoding.equals("plain") && !encoding.equals("compact")) {
+            throw Statuses.createInvalidArgument(
+                    "encoding is \"%s\", but must be plain or compact".formatted(encoding));
         }
-        return form.equals("delta");
+        return encoding.equals("compact");
     }
 
     private static WebSocket startStream(QueryService queries, ServiceRequestContext context, WebSocket input) {
         EventLoop eventLoop = context.eventLoop().withoutContext();
         WebSocketWatchStream stream = new WebSocketWatchStream(
-                queries, eventLoop, new SendQueue(context, queries::getMonotonicNs), requestsCutDeltas(context));
+                queries, eventLoop, new SendQueue(context, queries::getMonotonicNs), requestsCompactFrames(context));
         AccessControl.setStreamEnd(context, stream::endForToken);
         input.subscribe(stream, eventLoop);
         return stream.output;

@@ -15,6 +15,9 @@ import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.api.WatchFrame;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import io.grpc.Channel;
@@ -22,6 +25,7 @@ import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
 import java.net.http.WebSocket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -35,6 +39,8 @@ import java.util.function.Consumer;
 
 /** A watch stream over any transport. It checks every listed answer for exactness and monotonic cuts and revisions. */
 final class WatchClient {
+    private static final ObjectMapper JSON_MAPPER = new ObjectMapper();
+
     enum Transport {
         WEB_SOCKET,
         GRPC,
@@ -361,11 +367,31 @@ final class WatchClient {
             return null;
         }
 
+        /** The answer has no details. A resume token is whole only if its prefix is new. */
+        private static void addCompactAnswer(JsonNode fields, WatchFrame.Builder frame) {
+            Answer.Builder answer = frame.addAnswersBuilder()
+                    .setQueryId(fields.get(0).asText())
+                    .setRevision(fields.get(1).asInt())
+                    .setReset(fields.path(3).asBoolean());
+            if (fields.has(6)) {
+                answer.setResumeToken(fields.path(8).asText() + fields.get(6).asText());
+            }
+            fields.path(4)
+                    .forEach(member -> answer.addUpsertsBuilder()
+                            .setTruckId(member.get(0).asText())
+                            .setProbability(member.get(1).asDouble()));
+            fields.path(5).forEach(truckId -> answer.addRemovals(truckId.asText()));
+        }
+
         private void onJson(String text) {
             WatchFrame.Builder frame = WatchFrame.newBuilder();
             try {
-                JsonFormat.parser().merge(text, frame);
-            } catch (InvalidProtocolBufferException e) {
+                JsonNode tree = JSON_MAPPER.readTree(text);
+                if (tree.path("answers").path(0).isArray()) {
+                    ((ObjectNode) tree).remove("answers").forEach(fields -> addCompactAnswer(fields, frame));
+                }
+                JsonFormat.parser().merge(tree.toString(), frame);
+            } catch (IOException e) {
                 throw new AssertionError(e);
             }
             onFrame(frame.build());

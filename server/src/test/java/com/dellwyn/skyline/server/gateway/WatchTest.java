@@ -243,9 +243,9 @@ class WatchTest {
 
     /** The large answer gets a fragmented frame of its own. */
     @Test
-    void sendsCutsAsDifferencesOnRequest() throws Exception {
-        assertThat(fixture.sendRequest("/v1/watch?cut=small", null).body()).contains("must be whole or delta");
-        fixture.watchPath = "/v1/watch?cut=delta";
+    void sendsCompactFramesOnRequest() throws Exception {
+        assertThat(fixture.sendRequest("/v1/watch?encoding=small", null).body()).contains("must be plain or compact");
+        fixture.watchPath = "/v1/watch?encoding=compact";
         WatchClient client = new WatchClient(fixture, Transport.WEB_SOCKET);
         client.subscribe("north", 45);
         client.subscribe("south", 30);

@@ -14,10 +14,6 @@ import java.util.List;
  * truck ids, and {@link #endFrame}.
  */
 public final class JsonFrameWriter {
-    private interface Step {
-        void writeTo(JsonGenerator json) throws IOException;
-    }
-
     private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     private final JsonGenerator generator = JsonWriter.createGenerator(bytes);
     private final WatchFrame frame;
@@ -35,10 +31,7 @@ public final class JsonFrameWriter {
             JsonWriter.writeFrameStart(json, frame);
             json.writeStartArray();
             json.writeStartObject();
-            json.writeStringField("query_id", answer.getQueryId());
-            json.writeNumberField("revision", answer.getRevision());
-            json.writeBooleanField("reset", answer.getReset());
-            json.writeArrayFieldStart("upserts");
+            JsonWriter.writeAnswerStart(json, answer);
         });
     }
 
@@ -60,12 +53,7 @@ public final class JsonFrameWriter {
     public void endFrame() {
         runStep(json -> {
             json.writeEndArray();
-            if (answer.hasResumeToken()) {
-                json.writeStringField("resume_token", answer.getResumeToken());
-            }
-            if (answer.hasTotalCount()) {
-                json.writeNumberField("total_count", answer.getTotalCount());
-            }
+            JsonWriter.writeAnswerEnd(json, answer);
             json.writeEndObject();
             json.writeEndArray();
             JsonWriter.writeFrameEnd(json, frame);
@@ -82,7 +70,7 @@ public final class JsonFrameWriter {
         return fragment;
     }
 
-    private void runStep(Step step) {
+    private void runStep(JsonWriter.Step step) {
         try {
             step.writeTo(generator);
         } catch (IOException e) {

@@ -1,9 +1,12 @@
 package com.dellwyn.skyline.server.gateway.json;
 
+import com.dellwyn.skyline.api.Answer;
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.NameList;
+import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.api.WatchFrame;
@@ -27,6 +30,10 @@ public final class JsonWriter {
             .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
             .rootValueSeparator("")
             .build();
+
+    interface Step {
+        void writeTo(JsonGenerator json) throws IOException;
+    }
 
     private JsonWriter() {}
 
@@ -55,8 +62,11 @@ public final class JsonWriter {
     /** Writes the fields of {@code frame} up to the value of its answers. */
     static void writeFrameStart(JsonGenerator json, WatchFrame frame) throws IOException {
         boolean hasCut = frame.getCutCount() > 0;
-        json.writeFieldName(hasCut ? "cut" : "cut_delta");
-        writeValue(json, hasCut ? frame.getCutList() : frame.getCutDeltaList());
+        json.writeArrayFieldStart(hasCut ? "cut" : "cut_delta");
+        for (int index = 0; index < (hasCut ? frame.getCutCount() : frame.getCutDeltaCount()); index++) {
+            json.writeNumber(hasCut ? frame.getCut(index) : frame.getCutDelta(index));
+        }
+        json.writeEndArray();
         json.writeFieldName("answers");
     }
 
@@ -68,25 +78,117 @@ public final class JsonWriter {
         json.writeBooleanField("stale", frame.getStale());
     }
 
-    private static byte[] encodeAll(Iterable<? extends Message> messages, String terminator) {
+    static byte[] encodeValues(Step step) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (JsonGenerator json = createGenerator(bytes)) {
-            for (Message message : messages) {
-                writeMessage(json, message);
-                json.writeRaw(terminator);
-            }
+            step.writeTo(json);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return bytes.toByteArray();
     }
 
+    static void writeStrings(JsonGenerator json, List<String> texts) throws IOException {
+        json.writeStartArray();
+        for (int index = 0; index < texts.size(); index++) {
+            json.writeString(texts.get(index));
+        }
+        json.writeEndArray();
+    }
+
+    static void writeEquipment(JsonGenerator json, Truck truck) throws IOException {
+        if (truck.hasEquipment()) {
+            json.writeStringField("equipment", truck.getEquipment());
+        }
+    }
+
+    static void writeLabels(JsonGenerator json, Truck truck) throws IOException {
+        if (truck.hasCarrierId()) {
+            json.writeStringField("carrier_id", truck.getCarrierId());
+        }
+        if (truck.hasTags()) {
+            json.writeFieldName("tags");
+            writeStrings(json, truck.getTags().getNamesList());
+        }
+    }
+
+    static void writeAnswerStart(JsonGenerator json, Answer answer) throws IOException {
+        json.writeStringField("query_id", answer.getQueryId());
+        json.writeNumberField("revision", answer.getRevision());
+        json.writeBooleanField("reset", answer.getReset());
+        json.writeArrayFieldStart("upserts");
+    }
+
+    static void writeAnswerEnd(JsonGenerator json, Answer answer) throws IOException {
+        if (answer.hasResumeToken()) {
+            json.writeStringField("resume_token", answer.getResumeToken());
+        }
+        if (answer.hasTotalCount()) {
+            json.writeNumberField("total_count", answer.getTotalCount());
+        }
+    }
+
+    private static byte[] encodeAll(Iterable<? extends Message> messages, String terminator) {
+        return encodeValues(json -> {
+            for (Message message : messages) {
+                writeMessage(json, message);
+                json.writeRaw(terminator);
+            }
+        });
+    }
+
+    private static void writeAnswerFields(JsonGenerator json, Answer answer) throws IOException {
+        writeAnswerStart(json, answer);
+        for (int index = 0; index < answer.getUpsertsCount(); index++) {
+            writeMessage(json, answer.getUpserts(index));
+        }
+        json.writeEndArray();
+        json.writeFieldName("removals");
+        writeStrings(json, answer.getRemovalsList());
+        writeAnswerEnd(json, answer);
+    }
+
+    private static void writeMemberFields(JsonGenerator json, Member member) throws IOException {
+        json.writeStringField("truck_id", member.getTruckId());
+        json.writeNumberField("probability", member.getProbability());
+        if (member.hasTruck()) {
+            json.writeObjectFieldStart("truck");
+            writeTruckFields(json, member.getTruck());
+            json.writeEndObject();
+            json.writeNumberField("expected_distance_miles", member.getExpectedDistanceMiles());
+            json.writeNumberField("fixes_observed_at_ms", member.getFixesObservedAtMs());
+        }
+    }
+
+    private static void writeTruckFields(JsonGenerator json, Truck truck) throws IOException {
+        json.writeStringField("truck_id", truck.getTruckId());
+        json.writeNumberField("price_per_mile", truck.getPricePerMile());
+        json.writeNumberField("rating", truck.getRating());
+        json.writeNumberField("hours_left", truck.getHoursLeft());
+        json.writeArrayFieldStart("fixes");
+        for (int index = 0; index < truck.getFixesCount(); index++) {
+            Fix fix = truck.getFixes(index);
+            json.writeStartObject();
+            json.writeNumberField("lat", fix.getLat());
+            json.writeNumberField("lon", fix.getLon());
+            json.writeNumberField("weight", fix.getWeight());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        writeEquipment(json, truck);
+        // No other truck is a member.
+        json.writeBooleanField("available", true);
+        json.writeBooleanField("expired", false);
+        writeLabels(json, truck);
+    }
+
     private static void writeMessage(JsonGenerator json, Message message) throws IOException {
         json.writeStartObject();
-        if (message instanceof Member member && !member.hasTruck()) {
-            // Nearly all output is of this form, which needs no reflection.
-            json.writeStringField("truck_id", member.getTruckId());
-            json.writeNumberField("probability", member.getProbability());
+        // Nearly all output is answers and their members, which reflection would write three times slower.
+        if (message instanceof Member member) {
+            writeMemberFields(json, member);
+        } else if (message instanceof Answer answer) {
+            writeAnswerFields(json, answer);
         } else if (message instanceof WatchFrame frame && frame.hasError()) {
             json.writeFieldName("error");
             writeMessage(json, frame.getError());

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.WatchFrame;
+import com.dellwyn.skyline.server.gateway.json.CompactFrameWriter;
 import com.dellwyn.skyline.server.gateway.json.JsonWriter;
 import com.dellwyn.skyline.server.gateway.watch.OutboundMessage.Flag;
 import com.dellwyn.skyline.server.gateway.watch.OutboundMessage.FlagFormat;
@@ -50,8 +51,12 @@ public final class PlainEncoder extends MessageEncoder {
         return new PlainEncoder(PlainEncoder::serializeForGrpc, FlagFormat.PROTOBUF, 0, false);
     }
 
-    public static PlainEncoder createForJson(boolean sendsCutDeltas) {
-        return new PlainEncoder(JsonWriter::encodeMessage, FlagFormat.JSON, "}".length(), sendsCutDeltas);
+    public static PlainEncoder createForJson(boolean isCompact) {
+        return new PlainEncoder(
+                isCompact ? new CompactFrameWriter()::encodeFrame : JsonWriter::encodeMessage,
+                FlagFormat.JSON,
+                "}".length(),
+                isCompact);
     }
 
     @Override
@@ -68,6 +73,9 @@ public final class PlainEncoder extends MessageEncoder {
 
     static Answer expandAnswer(PackedAnswer packed) {
         Answer.Builder answer = copyHeader(packed);
+        if (packed.getChanges().isEmpty()) {
+            return answer.build();
+        }
         // Null marks a removal.
         Map<String, @Nullable Member> lastChanges = new LinkedHashMap<>();
         PackedChanges.decodeMembers(
