@@ -93,7 +93,9 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<WebSocketFra
             commands.addFirst(Requests.printJson(WatchCommand.newBuilder()
                     .setSyncClock(SyncClock.getDefaultInstance())
                     .build()));
-            commands.forEach(json -> context.write(new TextWebSocketFrame(json), context.voidPromise()));
+            for (String json : commands) {
+                var _ = context.write(new TextWebSocketFrame(json), context.voidPromise());
+            }
             context.flush();
         }
     }
