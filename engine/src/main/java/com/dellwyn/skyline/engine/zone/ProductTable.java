@@ -2,8 +2,8 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.certificate.ChartedCurves;
 import com.dellwyn.skyline.engine.certificate.ReverseLists;
-import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -39,7 +39,7 @@ final class ProductTable {
     private final List<TruckProducts> pendingProducts = new ArrayList<>();
     private final IntArrayList hits = new IntArrayList();
     private final Certificate view = new Certificate();
-    private final TileBlock scratch = new TileBlock();
+    private final ChartedCurves scratch = new ChartedCurves();
     private final BitSet reachedQueries = new BitSet();
     private int rivalIndexLimit;
     private int compactChunkCount;
@@ -229,7 +229,7 @@ final class ProductTable {
     private void markReachedPairs(int owner, int part, TileTree tree, DirtyPairs dirty) {
         fleet.getCertificates().view(part, view);
         reachedQueries.clear();
-        tree.markReachedQueries(0, view, scratch, false, reachedQueries);
+        tree.markReachedQueries(view, scratch, false, reachedQueries);
         view.releaseView();
         dirty.addOwner(owner);
         reachedQueries.stream().forEach(index -> dirty.addPairs(owner, index, index + 1));
