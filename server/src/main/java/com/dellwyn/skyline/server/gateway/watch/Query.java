@@ -180,6 +180,11 @@ final class Query {
         return sentDefinition;
     }
 
+    /** Returns whether the client holds an answer from an earlier stream. Any opening may then have taken over its history. */
+    boolean isResuming() {
+        return heldToken != null && sentRevision == 0;
+    }
+
     /** Returns false for a one-shot query. */
     boolean isStanding() {
         return preferredFirstCut == Cut.EMPTY;
@@ -289,7 +294,7 @@ final class Query {
     /** Closes {@code opening} if it is one of the shadows. */
     void closeShadow(@Nullable Opening opening) {
         if (opening != null && opening.isShadow()) {
-            opening.link.removeOpening(opening, false);
+            opening.link.removeOpening(opening, isResuming());
             shadow = opening == shadow ? null : shadow;
             nextShadow = opening == nextShadow ? null : nextShadow;
         }

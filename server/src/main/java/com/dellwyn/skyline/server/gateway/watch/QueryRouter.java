@@ -216,6 +216,8 @@ final class QueryRouter {
                 && shadow.canAnswer(query.getDefinition())) {
             query.promoteShadow(false, priority);
             services.metrics().promotions.increment();
+        } else if (query.isResuming()) {
+            query.detachOpenings();
         } else {
             query.closeOpenings();
         }
