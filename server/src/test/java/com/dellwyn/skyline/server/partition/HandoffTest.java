@@ -68,6 +68,26 @@ class HandoffTest {
         }
     }
 
+    /** The trucks that arrive before the first region map take the first slots. */
+    @Test
+    void backlogLastsForAWholeCycleIfItsTrucksAreInAdjacentSlots() {
+        for (int index = 0; index < 2100; index++) {
+            source.createTruck(ByteString.copyFromUtf8("T" + index), TestUpdates.getLongitude(index < 200 ? 1 : 0));
+        }
+        HandoffPlanner planner = new HandoffPlanner(source, Duration.ZERO);
+        for (int scan = 0; scan < 8; scan++) {
+            assertThat(planner.planHandoff(VIEW, Set.of(1))).isEmpty();
+            assertThat(planner.hasBacklog()).as("after scan %d", scan).isTrue();
+        }
+
+        for (int scan = 0; scan < 40; scan++) {
+            planner.planHandoff(VIEW, Set.of())
+                    .ifPresent(plan -> new HandoffProtocol(fleet.createLeader(0), fleet).moveTrucks(1, plan.trucks()));
+        }
+        assertThat(target.state.getTrucks().getTruckCount()).isEqualTo(200);
+        assertThat(planner.hasBacklog()).isFalse();
+    }
+
     /** With 0 lost entries the freeze sequence repeats, and otherwise it falls. */
     @ParameterizedTest
     @CsvSource({"0, 3", "0, 7", "5, 3", "5, 7"})

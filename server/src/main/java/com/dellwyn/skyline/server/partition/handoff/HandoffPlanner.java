@@ -63,6 +63,8 @@ public final class HandoffPlanner {
     private long scanNumber;
     private int nextSlot;
     private int lastFoundCount;
+    private int cycleFoundCount;
+    private int lastCycleFoundCount;
     private int truckCount;
     private long misplacedCount;
 
@@ -77,15 +79,20 @@ public final class HandoffPlanner {
         Scan scan = readScan();
         scanRows(scan, view);
         truckCount = scan.truckCount();
+        cycleFoundCount += lastFoundCount;
+        if (nextSlot == 0) {
+            lastCycleFoundCount = cycleFoundCount;
+            cycleFoundCount = 0;
+        }
         misplacedCount = (long) lastFoundCount
                 * scan.slotCount()
                 / Math.max(MIN_SCAN_SLOT_COUNT, scan.rows().getSlotCount());
         return takeDueBatch(busyTargets);
     }
 
-    /** Extrapolates the last scan to the whole partition. */
+    /** Extrapolates the last scan to the whole partition, unless a cycle has found more, as when the rows are adjacent. */
     long estimateMisplacedCount() {
-        return misplacedCount;
+        return Math.max(misplacedCount, countFoundInCycle());
     }
 
     /** Like {@link #planHandoff}, but without a scan. */
@@ -123,9 +130,13 @@ public final class HandoffPlanner {
                 .toList());
     }
 
-    /** Returns whether the last scan found at least a small batch of rows that belong elsewhere. */
-    boolean hasBacklog() {
-        return lastFoundCount >= MIN_BATCH_TRUCK_COUNT;
+    /** Returns whether the current or the last cycle of scans has found at least a small batch of rows that belong elsewhere. */
+    public boolean hasBacklog() {
+        return countFoundInCycle() >= MIN_BATCH_TRUCK_COUNT;
+    }
+
+    private int countFoundInCycle() {
+        return Math.max(cycleFoundCount, lastCycleFoundCount);
     }
 
     private Scan readScan() {
