@@ -97,10 +97,12 @@ public final class ClusterRecoverer {
                     .findFirst()
                     .or(() -> blockingReason);
         }
-        if (isCommitted) {
-            return describeProgress(statuses);
-        }
         RecoveryPlanner survey = new RecoveryPlanner(statuses);
+        // A rebuilt partition shows its dependencies only once it has a leader, and then needs another round.
+        isCommitted &= !survey.hasUnknownPartitions();
+        if (isCommitted) {
+            return describeProgress(survey, statuses);
+        }
         if (!survey.findRebuiltGroupIds().equals(rebuiltGroupIds)) {
             rebuiltGroupIds = survey.findRebuiltGroupIds();
             settledAtMs = runtime.getMonotonicMs() + SETTLING_TIME_MS;
@@ -231,8 +233,7 @@ public final class ClusterRecoverer {
                         .findFirst());
     }
 
-    private Optional<String> describeProgress(NavigableMap<Integer, RecoveryStatus> statuses) {
-        RecoveryPlanner planner = new RecoveryPlanner(statuses);
+    private Optional<String> describeProgress(RecoveryPlanner planner, NavigableMap<Integer, RecoveryStatus> statuses) {
         int partitionCount = planner.getNewestView().getPartitionsCount();
         long servingCount = statuses.values().stream()
                 .flatMap(status -> status.getServingPartitionsList().stream())

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.Generation;
 import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.RecoveryGrpc;
 import com.dellwyn.skyline.server.proto.RecoveryPlan;
 import com.dellwyn.skyline.server.proto.RecoverySignal;
@@ -159,9 +160,12 @@ final class RecoveryParticipant extends RecoveryGrpc.RecoveryImplBase {
         if (replicas.isStarting()) {
             return status.setBlockingReason("its replicas have not started").build();
         }
-        roles.getPartitionLoads().stream()
-                .filter(load -> !load.getRepairing())
-                .forEach(load -> status.addServingPartitions(load.getPartition()));
+        for (PartitionLoad load : roles.getPartitionLoads()) {
+            status.setHighestDependency(Math.max(status.getHighestDependency(), load.getHighestDependency()));
+            if (!load.getRepairing()) {
+                status.addServingPartitions(load.getPartition());
+            }
+        }
         return status.addAllLogs(replicas.describeLogs()).build();
     }
 

@@ -48,6 +48,7 @@ final class RecoveryPlanner {
 
     private final NavigableMap<Integer, RecoveryStatus> statuses;
     private final List<StateView> views;
+    private final ClusterState newestView;
     private final ListMultimap<Integer, Holder> holdersByGroup = ArrayListMultimap.create();
 
     /** One status must have a view. Throws {@link IllegalStateException} unless the nodes of {@code statuses} can form one cluster. */
@@ -65,13 +66,24 @@ final class RecoveryPlanner {
                         .reversed())
                 .map(StateView::new)
                 .toList();
+        int highestDependency = statuses.values().stream()
+                .mapToInt(RecoveryStatus::getHighestDependency)
+                .max()
+                .orElseThrow();
+        newestView = PartitionGrowthPlanner.addLostPartitions(views.getFirst().getState(), highestDependency + 1);
         statuses.forEach((nodeId, status) ->
                 status.getLogsList().forEach(log -> holdersByGroup.put(log.getGroupId(), new Holder(nodeId, log))));
         statuses.forEach(this::checkNode);
     }
 
+    /** It includes the partitions that no surviving view has, but on which a partition with a leader depends. */
     ClusterState getNewestView() {
-        return views.getFirst().getState();
+        return newestView;
+    }
+
+    /** Returns whether {@link #getNewestView} has such partitions. */
+    boolean hasUnknownPartitions() {
+        return newestView.getPartitionsCount() > views.getFirst().getState().getPartitionsCount();
     }
 
     /** Returns the groups that must be rebuilt. Control is among them unless the cluster needs no recovery. */
@@ -111,7 +123,8 @@ final class RecoveryPlanner {
             GroupPlacement.Builder next = placement.toBuilder().setGeneration(computeNextGeneration(groupId));
             if (groupIds.contains(groupId)) {
                 List<Integer> voterIds = selectVoters(placement);
-                next.clearTargetNodeIds()
+                next.addAllInitialNodeIds(placement.getInitialNodeIdsCount() == 0 ? voterIds : List.of())
+                        .clearTargetNodeIds()
                         .addAllTargetNodeIds(voterIds)
                         .clearLeavingNodeIds()
                         .clearSuspendedNodeIds()

@@ -120,6 +120,54 @@ final class AddPartitionsTest {
         });
     }
 
+    @Test
+    void recoveryFromANodeThatHasMissedTheGrowthKeepsItsTrucks() {
+        OperatedCluster.runSeeds(4, operator -> {
+            operator.setRoles(List.of(1), Roles.CONTROL, Roles.COORDINATOR, Roles.GATEWAY);
+            operator.setRoles(List.of(4), Roles.PARTITION);
+            operator.cluster.start();
+            List<Update> fleet = operator.storeFleet(1);
+            freezeView(operator.cluster, 4);
+            requestGrowth(operator.cluster);
+            operator.waitUntil(
+                    "the growth", () -> operator.cluster.getLatestView().getRegionCount() == PARTITION_COUNT);
+            operator.eraseNodes(List.of(1, 2, 3));
+            assertThat(operator.cluster.getNode(4).views.get().getState().getPartitionsCount())
+                    .isLessThan(PARTITION_COUNT);
+            operator.cluster.network.setRequestFilter(UnaryOperator.identity());
+            operator.startNodes(List.of(1, 2, 3));
+            operator.runFor(2);
+
+            operator.recoverNodes(List.of(1, 2, 3, 4));
+
+            operator.waitUntil(
+                    "the growth", () -> operator.cluster.getLatestView().getRegionCount() == PARTITION_COUNT);
+            operator.waitUntilReady(List.of(1, 2, 3));
+            assertThat(operator.exportFleet(1)).hasSameSizeAs(fleet);
+        });
+    }
+
+    /** A group without a majority of its founders is like any other that has lost its majority. */
+    @Test
+    void recoveryCompletesAGrowthWhoseFoundersHaveJustFailed() {
+        OperatedCluster.runSeeds(5, operator -> {
+            operator.cluster.start();
+            List<Update> fleet = operator.storeFleet(1);
+            operator.killNodes(List.of(4, 5));
+            requestGrowth(operator.cluster);
+            operator.runFor(10);
+            assertThat(operator.cluster.getLatestView().getState().getPartitionsList())
+                    .anyMatch(group -> group.getGeneration() == 0);
+
+            operator.recoverNodes(List.of(1, 2, 3));
+
+            operator.waitUntil(
+                    "the growth", () -> operator.cluster.getLatestView().getRegionCount() == PARTITION_COUNT);
+            operator.waitUntilReady(List.of(1, 2, 3));
+            assertThat(operator.exportFleet(1)).hasSameSizeAs(fleet);
+        });
+    }
+
     /** The node's gateway and zones keep their view, and reach all the partitions that they know. */
     @Test
     void nodeThatMissesTheGrowthClaimsNoFreshness() {
@@ -138,7 +186,6 @@ final class AddPartitionsTest {
                             run.startLoad(Duration.ofMillis(100));
                             long version = run.cluster.getNode(4).views.get().getVersion();
                             freezeView(run.cluster, 4);
-                            ;
 
                             run.addPartitions();
                             waitUntilWritten(simulation, run);

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.control.plan;
 
 import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.model.Quantity;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
@@ -9,6 +10,7 @@ import com.dellwyn.skyline.server.proto.PartitionGrowth;
 import com.dellwyn.skyline.server.proto.PartitionGrowth.Stage;
 import io.grpc.Status;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Adds partitions to a running cluster, in stages. Each begins once every live node has applied the previous one.
@@ -71,6 +73,20 @@ public final class PartitionGrowthPlanner {
                 .setGrowth(PartitionGrowth.newBuilder().setStageVersion(version))
                 .addAllPartitions(InitialPlacement.placePartitions(
                         state.getMembersList(), state.getPartitionsList(), partitionCount))
+                .build();
+    }
+
+    /** Returns {@code state} with at least {@code partitionCount} partitions, of which the added ones have no hosts. */
+    public static ClusterState addLostPartitions(ClusterState state, int partitionCount) {
+        if (partitionCount <= state.getPartitionsCount()) {
+            return state;
+        }
+        return state.toBuilder()
+                .addEarlierPartitionCounts(state.getPartitionsCount())
+                .setGrowth(PartitionGrowth.newBuilder().setStageVersion(state.getVersion()))
+                .addAllPartitions(IntStream.range(state.getPartitionsCount(), partitionCount)
+                        .mapToObj(partition -> StateView.getPlacement(state, partition))
+                        .toList())
                 .build();
     }
 
