@@ -182,6 +182,10 @@ final class Coordinators {
         return overloads.isOverloaded(nodeId);
     }
 
+    boolean isOverloadSevere() {
+        return overloads.isSevere();
+    }
+
     boolean isNegligible(int nodeId, double cores) {
         return cores <= MAX_NEGLIGIBLE_SHARE * getSize(nodeId);
     }

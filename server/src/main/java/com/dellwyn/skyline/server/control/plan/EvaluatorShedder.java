@@ -24,6 +24,9 @@ final class EvaluatorShedder {
     /** The rest of the capacity works off the backlog. */
     private static final double TARGET_SHARE_OF_CAPACITY = 0.7;
 
+    /** The demand is then unknown, and may be far above the capacity. This share ends all redundancy on a saturated host. */
+    private static final double SEVERE_TARGET_SHARE_OF_CAPACITY = 0.4;
+
     /** Twins whose nodes must keep shares of their capacity within one such step are equally good. */
     private static final double SOLE_SHARE_STEP = 0.2;
 
@@ -45,12 +48,14 @@ final class EvaluatorShedder {
     }
 
     void shedEvaluators() {
+        double targetShare =
+                coordinators.isOverloadSevere() ? SEVERE_TARGET_SHARE_OF_CAPACITY : TARGET_SHARE_OF_CAPACITY;
         for (int nodeId : coordinators.getAssignableIds()) {
             if (coordinators.tryStartShedding(nodeId, table.getCores(nodeId))) {
                 sheddingIds.add(nodeId);
                 excessCoresByHost.merge(
                         coordinators.getHost(nodeId),
-                        table.getCores(nodeId) - TARGET_SHARE_OF_CAPACITY * coordinators.getCapacity(nodeId),
+                        table.getCores(nodeId) - targetShare * coordinators.getCapacity(nodeId),
                         Double::sum);
             }
         }

@@ -4,7 +4,6 @@ import com.dellwyn.skyline.server.model.LabelSamples;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
 import com.dellwyn.skyline.server.proto.ClusterState;
-import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
@@ -58,11 +57,7 @@ public final class LoadAssessor {
     }
 
     private static Lag assessLag(ClusterState state, Observation observation) {
-        double lateShare = observation.getLiveReports().stream()
-                .filter(NodeReport::hasLateCutShare)
-                .mapToDouble(NodeReport::getLateCutShare)
-                .average()
-                .orElse(0);
+        double lateShare = observation.computeLateCutShare();
         if (lateShare == 0
                 || state.getMembersList().stream().anyMatch(member -> observation.isFailingOver(member.getNodeId()))
                 || state.getPartitionsList().stream()

@@ -113,6 +113,15 @@ public final class Observation {
         return computeReportIntervalMs(nodeCount);
     }
 
+    /** Returns the share of the gateways' cuts that were recently older than 1 s. */
+    double computeLateCutShare() {
+        return getLiveReports().stream()
+                .filter(NodeReport::hasLateCutShare)
+                .mapToDouble(NodeReport::getLateCutShare)
+                .average()
+                .orElse(0);
+    }
+
     long getSilenceMs(int nodeId) {
         return nowMs - Math.max(startMs, receiveTimesMs.getOrDefault(nodeId, startMs));
     }

@@ -25,8 +25,11 @@ final class OverloadTracker {
     /** A node reports one long tick as an overload for a second. */
     private static final long MIN_OVERLOAD_MS = 1500;
 
-    /** An overload ends by itself once the engines are compiled, and loading the evaluators again would prolong it. */
+    /** A mild overload ends by itself once the engines are compiled, and loading the evaluators again would prolong it. */
     private static final long MIN_COMPILING_OVERLOAD_MS = 8000;
+
+    /** With more late cuts, each second of waiting leaves the writers a backlog that takes several to work off. */
+    private static final double MAX_MILD_LATE_CUT_SHARE = 0.5;
 
     /** By then the dropped evaluators have stopped, and the others have had the time to catch up. */
     private static final long SHEDDING_INTERVAL_MS = 3000;
@@ -42,6 +45,7 @@ final class OverloadTracker {
     private final Map<Integer, Backoff> backoffs = new HashMap<>();
     private final Set<Integer> overloadedIds = new HashSet<>();
     private long nowMs;
+    private boolean isSevere;
 
     OverloadTracker(History history) {
         this.history = history;
@@ -49,6 +53,7 @@ final class OverloadTracker {
 
     void recordReports(Observation observation) {
         nowMs = observation.getNowMs();
+        isSevere = observation.computeLateCutShare() > MAX_MILD_LATE_CUT_SHARE;
         overloadedIds.clear();
         Set<String> overloadedHosts = new HashSet<>();
         backoffs.values().removeIf(backoff -> nowMs - backoff.endMs() > MAX_BACKOFF_MS);
@@ -56,10 +61,8 @@ final class OverloadTracker {
             int nodeId = report.getMember().getNodeId();
             boolean isLasting =
                     history.hasPersisted(new CompilingKey(nodeId), report.getOverloaded(), MIN_COMPILING_OVERLOAD_MS);
-            if (history.hasPersisted(
-                    new OverloadKey(nodeId),
-                    report.getOverloaded() && (isLasting || !report.getCompiling()),
-                    MIN_OVERLOAD_MS)) {
+            if (history.hasPersisted(new OverloadKey(nodeId), report.getOverloaded(), MIN_OVERLOAD_MS)
+                    && (isSevere || isLasting || !report.getCompiling())) {
                 overloadedIds.add(nodeId);
                 overloadedHosts.add(getHost(report.getMember()));
             }
@@ -85,6 +88,11 @@ final class OverloadTracker {
     void startBackoff(int nodeId) {
         long durationMs = computeBackoffMs(nodeId);
         backoffs.put(nodeId, new Backoff(nowMs + durationMs, durationMs));
+    }
+
+    /** Returns whether most answers are late. */
+    boolean isSevere() {
+        return isSevere;
     }
 
     boolean isOverloaded(int nodeId) {

@@ -15,6 +15,7 @@ import com.dellwyn.skyline.server.proto.ZoneAssignment;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -266,13 +267,14 @@ final class CpuSimulation {
     }
 
     private void admitUpdates(double stepS) {
-        double backlogS = evaluators.entrySet().stream()
+        Collection<Double> backlogsS = evaluators.entrySet().stream()
                 .filter(entry -> entry.getValue().isReady())
                 .collect(Collectors.toMap(
                         entry -> entry.getKey().getZone(), entry -> entry.getValue().backlogS, Math::min))
-                .values()
-                .stream()
-                .reduce(0.0, Math::max);
+                .values();
+        double backlogS = backlogsS.stream().reduce(0.0, Math::max);
+        cluster.cutsAreLate =
+                2 * backlogsS.stream().filter(seconds -> seconds > 1).count() > backlogsS.size();
         double maxRate = offeredRate * Math.min(MAX_CATCH_UP_FACTOR, 1 + writerBacklogS / stepS);
         admittedRate = Math.min(maxRate, backlogS > 1 ? 0.95 * admittedRate : backlogS > 0.5 ? admittedRate : maxRate);
         writerBacklogS = Math.clamp(writerBacklogS + stepS * (1 - admittedRate / offeredRate), 0, 10);
@@ -282,7 +284,9 @@ final class CpuSimulation {
     private void addMeasurements(NodeReport.Builder report) {
         int nodeId = report.getMember().getNodeId();
         Host host = hostsByNode.get(nodeId);
-        report.setIdleCores((float) (host.idleCores / host.nodeCount)).setCompiling(isCompiling);
+        report.clearZoneLoads()
+                .setIdleCores((float) (host.idleCores / host.nodeCount))
+                .setCompiling(isCompiling);
         evaluators.forEach((assignment, evaluator) -> {
             if (assignment.getNodeId() == nodeId) {
                 ZoneLoad.Builder load = report.addZoneLoadsBuilder()

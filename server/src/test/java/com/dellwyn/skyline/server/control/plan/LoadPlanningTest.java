@@ -18,11 +18,21 @@ final class LoadPlanningTest {
     void startOfALoadChangesNothingWhileTheJvmCompiles() {
         CpuSimulation simulation = createSharedMachine(6);
         simulation.isCompiling = true;
-        runLoad(simulation, 2.2, 7);
+        runLoad(simulation, 2.05, 7);
         simulation.isCompiling = false;
         runLoad(simulation, 1, 30);
 
         assertThat(simulation.mapChangeCount).as("%s", simulation).isZero();
+    }
+
+    @Test
+    void startOfALoadThatMakesMostAnswersLateShedsAllAtOnce() {
+        CpuSimulation simulation = createSharedMachine(12);
+        simulation.isCompiling = true;
+        runLoad(simulation, 2, 4);
+
+        assertThat(simulation.mapChangeCount).as("%s", simulation).isEqualTo(1);
+        assertThat(simulation.countDegradedShards()).isEqualTo(simulation.cluster.state.getLoadedZonesCount());
     }
 
     @Test
@@ -45,7 +55,7 @@ final class LoadPlanningTest {
         runLoad(simulation, 1, 30);
         assertThat(computeSkew(simulation)).as("%s", simulation).isLessThan(1.3);
         simulation.resetCounters();
-        runLoad(simulation, 1, 60);
+        runLoad(simulation, 1, fleetCores == 14 ? 300 : 60);
 
         assertThat(simulation.mapChangeCount).as("%s", simulation).isZero();
         assertThat(simulation.lateSeconds > 0).as("%s", simulation).isEqualTo(fleetCores > 20);
@@ -59,6 +69,22 @@ final class LoadPlanningTest {
 
         assertThat(simulation.countDegradedShards()).as("%s", simulation).isBetween(1L, 10L);
         assertThat(simulation.lateSeconds).as("%s", simulation).isZero();
+    }
+
+    @Test
+    void hotZoneThatFitsKeepsBothEvaluatorsAndIsNotSplit() {
+        CpuSimulation simulation = new CpuSimulation(1, 3, new Host(16, 1), 2_000_000, 3);
+        simulation.setCostByPosition(point -> Math.hypot(point.u() - 0.05, point.v() - 0.05) < 0.02 ? 270 : 1);
+        int shardCount = simulation.cluster.state.getLoadedZonesCount();
+        for (int second = 0; second < 50; second++) {
+            runLoad(simulation, 1, 1);
+            assertThat(simulation.countDegradedShards()).as("%s", simulation).isZero();
+        }
+
+        assertThat(Collections.max(simulation.listDemands()))
+                .as("%s", simulation)
+                .isGreaterThan(4);
+        assertThat(simulation.cluster.state.getLoadedZonesList()).hasSize(shardCount);
     }
 
     @ParameterizedTest
@@ -122,8 +148,8 @@ final class LoadPlanningTest {
     void zoneThatLagsBesideIdleCoresIsSplit() {
         CpuSimulation simulation = createCluster(5, 15);
         simulation.maxParallelism = 2;
-        simulation.setCostByPosition(point -> Math.hypot(point.u() - 0.05, point.v() - 0.05) < 0.04 ? 18 : 1);
-        runLoad(simulation, 1, 90);
+        simulation.setCostByPosition(point -> Math.hypot(point.u() - 0.05, point.v() - 0.05) < 0.04 ? 12 : 1);
+        runLoad(simulation, 1, 70);
         assertThat(simulation.lateSeconds).as("%s", simulation).isPositive();
 
         simulation.resetCounters();
