@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.NearbyTrucks;
 import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.server.cluster.ClusterView.ZoneRoute;
+import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -15,8 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * The zones whose tiles are cells of a fixed grid, because the small tiles of the zone map would each repeat most of their trucks:
- * those of nearby trucks, and those of a selector that selects few. Control does not plan them. Every node derives their
- * coordinators by rendezvous hashing.
+ * those of nearby trucks, and those of a selector that selects few. Every node derives their coordinators by rendezvous
+ * hashing, so a first query waits for no decision. Control places those that stay in use, starting from these coordinators.
  */
 public final class FixedZones {
     /** Up to this many trucks, one zone per cube face serves a shared selector. */
@@ -47,18 +48,42 @@ public final class FixedZones {
         return ZoneKeys.create(tile, selector, 0);
     }
 
-    /** Takes up to {@code evaluatorCount} evaluators from different lanes. Nodes that are down, leaving or slow come last. */
-    static ZoneRoute createRoute(ZoneKey zone, List<Member> members, int evaluatorCount) {
+    /** Nodes that are down, leaving or slow are the last fallbacks. */
+    static ZoneRoute createRoute(ZoneKey zone, ClusterState state) {
+        ZoneKey abbreviatedZone = zone.toBuilder()
+                .setSelector(ZoneKeys.abbreviateSelector(zone.getSelector()))
+                .build();
         Tile tile = ZoneKeys.getTile(zone);
-        long zoneHash = List.of(zone.getSelector(), tile.face(), tile.minU(), tile.minV())
+        long zoneHash = List.of(abbreviatedZone.getSelector(), tile.face(), tile.minU(), tile.minV())
                 .hashCode();
-        List<Member> coordinators = members.stream()
+        List<Member> coordinators = state.getMembersList().stream()
                 .filter(member -> Roles.isActive(member, Roles.COORDINATOR))
                 .sorted(Comparator.comparing(Member::getDown)
                         .thenComparing(FixedZones::isLeavingOrSlow)
                         .thenComparingLong(
                                 member -> HashCommon.murmurHash3(zoneHash << Integer.SIZE | member.getNodeId())))
                 .toList();
+        List<Integer> evaluatorIds = state.getFixedZonesList().stream()
+                .filter(placement -> placement.getZone().equals(abbreviatedZone))
+                .flatMap(placement -> placement.getNodeIdsList().stream())
+                .filter(nodeId -> StateView.findMember(state, nodeId)
+                        .filter(member -> !member.getDown() && !member.getStopping())
+                        .isPresent())
+                .toList();
+        if (evaluatorIds.isEmpty()) {
+            evaluatorIds = selectEvaluatorIds(coordinators, state.getZoneReplicaCount());
+        }
+        return new ZoneRoute(
+                zone,
+                evaluatorIds,
+                Stream.concat(evaluatorIds.stream(), coordinators.stream().map(Member::getNodeId))
+                        .distinct()
+                        .limit(MAX_ROUTE_LENGTH)
+                        .toList());
+    }
+
+    /** Takes the first of {@code coordinators}, and up to {@code evaluatorCount} in all from different lanes. */
+    private static List<Integer> selectEvaluatorIds(List<Member> coordinators, int evaluatorCount) {
         List<Member> evaluators = new ArrayList<>();
         for (Member member : coordinators) {
             if (evaluators.isEmpty()
@@ -69,14 +94,7 @@ public final class FixedZones {
                 evaluators.add(member);
             }
         }
-        return new ZoneRoute(
-                zone,
-                evaluators.stream().map(Member::getNodeId).toList(),
-                Stream.concat(evaluators.stream(), coordinators.stream())
-                        .map(Member::getNodeId)
-                        .distinct()
-                        .limit(MAX_ROUTE_LENGTH)
-                        .toList());
+        return evaluators.stream().map(Member::getNodeId).toList();
     }
 
     private static boolean isLeavingOrSlow(Member member) {

@@ -359,7 +359,7 @@ public final class StateView implements ClusterView {
     }
 
     private ZoneRoute createFixedRoute(ZoneKey zone) {
-        return FixedZones.createRoute(zone, state.getMembersList(), getZoneReplicaCount());
+        return FixedZones.createRoute(zone, state);
     }
 
     private Optional<Leaf> findLeaf(ZoneKey zone) {

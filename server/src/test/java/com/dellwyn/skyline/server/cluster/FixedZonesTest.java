@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.model.NearbyTrucks;
 import com.dellwyn.skyline.engine.model.TruckSelector;
+import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FixedZonesTest {
@@ -44,7 +46,7 @@ class FixedZonesTest {
     @Test
     void evaluatorsAreInDifferentLanesAndSpreadEvenly() {
         List<List<Integer>> routes = ZONES.stream()
-                .map(zone -> FixedZones.createRoute(zone, MEMBERS, 2).evaluatorIds())
+                .map(zone -> FixedZones.createRoute(zone, createState(MEMBERS)).evaluatorIds())
                 .toList();
 
         assertThat(routes).allMatch(nodeIds -> nodeIds.size() == 2 && nodeIds.get(0) % 3 != nodeIds.get(1) % 3);
@@ -59,11 +61,11 @@ class FixedZonesTest {
         List<Member> remaining = new ArrayList<>(MEMBERS);
         remaining.set(0, MEMBERS.getFirst().toBuilder().setDown(true).build());
         for (ZoneKey zone : ZONES) {
-            List<Integer> survivorIds = FixedZones.createRoute(zone, MEMBERS, 2).evaluatorIds().stream()
+            List<Integer> survivorIds = FixedZones.createRoute(zone, createState(MEMBERS)).evaluatorIds().stream()
                     .filter(nodeId -> nodeId != 0)
                     .toList();
 
-            assertThat(FixedZones.createRoute(zone, remaining, 2).evaluatorIds())
+            assertThat(FixedZones.createRoute(zone, createState(remaining)).evaluatorIds())
                     .containsAll(survivorIds)
                     .doesNotContain(0)
                     .hasSize(2);
@@ -75,5 +77,26 @@ class FixedZonesTest {
         String selector = TruckSelector.WHOLE_FACE_PREFIX + " +1:a".repeat(100);
 
         assertThat(ZoneKeys.abbreviateSelector(selector)).hasSizeLessThan(100).matches(FixedZones::isFixed);
+    }
+
+    @Test
+    void abbreviatedSelectorHasTheSameEvaluators() {
+        for (ZoneKey zone : ZONES) {
+            String selector = zone.getSelector() + " +1:a".repeat(100);
+            List<List<Integer>> routes = Stream.of(selector, ZoneKeys.abbreviateSelector(selector))
+                    .map(text -> FixedZones.createRoute(
+                                    zone.toBuilder().setSelector(text).build(), createState(MEMBERS))
+                            .nodeIds())
+                    .toList();
+
+            assertThat(routes.getFirst()).isEqualTo(routes.getLast());
+        }
+    }
+
+    private static ClusterState createState(List<Member> members) {
+        return ClusterState.newBuilder()
+                .addAllMembers(members)
+                .setZoneReplicaCount(2)
+                .build();
     }
 }

@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import com.dellwyn.skyline.server.proto.FixedZonePlacement;
 
 /**
  * The CPU time that one evaluator of each shard needs, and the CPU time that each node has for evaluators. Both are moving
@@ -99,7 +101,7 @@ final class CpuModel {
     }
 
     /** The zones of all selectors in one tile of the zone map have the same evaluators, so they count as one shard. */
-    static ZoneKey getShard(ZoneKey zone) {
+    private static ZoneKey getShard(ZoneKey zone) {
         return FixedZones.isFixed(zone.getSelector())
                 ? zone
                 : zone.toBuilder().clearSelector().build();
@@ -147,7 +149,12 @@ final class CpuModel {
     /** While the writers are slowed, a shard needs at least what it has needed before. */
     private void recordShards(Map<ZoneKey, Map<Integer, Double>> measurements, StateView view, long elapsedMs) {
         Map<ZoneKey, Double> nextCores = new HashMap<>(coresByShard);
-        nextCores.keySet().retainAll(Set.copyOf(view.getState().getLoadedZonesList()));
+        nextCores
+                .keySet()
+                .retainAll(Stream.concat(
+                                view.getState().getLoadedZonesList().stream(),
+                                view.getState().getFixedZonesList().stream().map(FixedZonePlacement::getZone))
+                        .collect(Collectors.toSet()));
         measurements.forEach((shard, coresByNode) -> {
             double lastCores = getCores(shard);
             double cores = computeCores(coresByNode);

@@ -278,6 +278,7 @@ public final class Planner {
         Stream.concat(Stream.of(state.getControlGroup()), state.getPartitionsList().stream())
                 .forEach(group -> nodeIds.addAll(StateView.getHostNodeIds(group)));
         state.getZonesList().forEach(entry -> nodeIds.addAll(entry.getValuesList()));
+        state.getFixedZonesList().forEach(placement -> nodeIds.add(placement.getNodeIds(0)));
         return nodeIds;
     }
 

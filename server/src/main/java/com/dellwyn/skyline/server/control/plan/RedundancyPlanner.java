@@ -55,7 +55,7 @@ final class RedundancyPlanner {
     /** Prefers the evaluator that is likelier to serve well, and otherwise keeps the order. */
     void orderEvaluators() {
         for (Shard shard : shards) {
-            boolean hasQueries = activity.getLoads(shard.zone()).stream().anyMatch(load -> load.getQueryCount() > 0);
+            boolean hasQueries = activity.hasQueries(shard.zone());
             shard.evaluatorIds()
                     .sort(Comparator.comparing((Integer nodeId) -> !coordinators.isServing(nodeId))
                             .thenComparing(nodeId -> hasQueries && !activity.canServe(shard.zone(), nodeId))
@@ -67,7 +67,9 @@ final class RedundancyPlanner {
     void removeSurplusEvaluators(int replicaCount) {
         for (Shard shard : shards) {
             List<Integer> nodeIds = shard.evaluatorIds();
+            // The second evaluator of a fixed zone may be the successor of the first.
             if (nodeIds.size() > 1
+                    && (!shard.isFixed() || coordinators.isAssignable(nodeIds.getFirst()))
                     && (replicaCount == 1 || coordinators.sharesMachine(nodeIds.getFirst(), nodeIds.getLast()))) {
                 table.removeEvaluator(shard, nodeIds.getLast());
             }
@@ -82,7 +84,7 @@ final class RedundancyPlanner {
     void addMissingEvaluators(Predicate<Tile> isEditable) {
         for (Shard shard : shards) {
             if (shard.evaluatorIds().size() == 1
-                    && isEditable.test(shard.getTile())
+                    && (shard.isFixed() || isEditable.test(shard.getTile()))
                     && (!shard.isWarm() || coordinators.isSteady())) {
                 // Waiting for the best node's turn is cheaper than moving the evaluator to it later.
                 table.selectNode(shard, shard.evaluatorIds(), nodeId -> coordinators.hasRoom(nodeId, shard.cores()))

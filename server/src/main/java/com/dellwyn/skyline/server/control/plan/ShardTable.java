@@ -4,6 +4,8 @@ import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.proto.FixedZonePlacement;
+import com.dellwyn.skyline.server.cluster.FixedZones;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,7 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 
-/** A zone map whose evaluators can be edited, and the load that it puts on each node. */
+/** A zone map and fixed zones whose evaluators can be edited, and the load that they put on each node. */
 final class ShardTable {
     /**
      * @param evaluatorIds mutable, with the preferred evaluator first
@@ -25,6 +27,11 @@ final class ShardTable {
     record Shard(ZoneKey zone, List<Integer> evaluatorIds, double weight, double cores, boolean isWarm) {
         Tile getTile() {
             return ZoneKeys.getTile(zone);
+        }
+
+        /** Only a gateway can start a fixed zone, by a query or a shadow, so its changes cannot wait for a successor. */
+        boolean isFixed() {
+            return FixedZones.isFixed(zone.getSelector());
         }
 
         List<Integer> listOtherIds(int nodeId) {
@@ -75,6 +82,18 @@ final class ShardTable {
                 shards.add(shard);
                 leaf.getEvaluatorIds(index).forEach(nodeId -> addEvaluator(shard, nodeId));
             }
+        }
+    }
+
+    /** One without queries is cold: a new evaluator would not load it. */
+    void addFixedZones(List<FixedZonePlacement> placements, ZoneActivity activity) {
+        for (FixedZonePlacement placement : placements) {
+            boolean isWarm = activity.hasQueries(placement.getZone());
+            double cores = isWarm ? coordinators.getShardCores(placement.getZone()) : 0;
+            Shard shard = new Shard(
+                    placement.getZone(), new ArrayList<>(), EMPTY_WEIGHT + cores / CORES_PER_WEIGHT, cores, isWarm);
+            shards.add(shard);
+            placement.getNodeIdsList().forEach(nodeId -> addEvaluator(shard, nodeId));
         }
     }
 
@@ -160,6 +179,16 @@ final class ShardTable {
     private void adjustLoad(int nodeId, Shard shard, int sign) {
         weightsByNode.merge(nodeId, sign * shard.weight(), Double::sum);
         coresByNode.merge(nodeId, sign * shard.cores(), Double::sum);
+    }
+
+    List<FixedZonePlacement> listFixedZones() {
+        return shards.stream()
+                .filter(Shard::isFixed)
+                .map(shard -> FixedZonePlacement.newBuilder()
+                        .setZone(shard.zone())
+                        .addAllNodeIds(shard.evaluatorIds())
+                        .build())
+                .toList();
     }
 
     KdTree buildMap() {

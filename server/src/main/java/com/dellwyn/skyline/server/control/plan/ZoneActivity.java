@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.proto.ZoneLoad;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +20,7 @@ import java.util.Set;
 /** The loads of the warm zones, and how many of those zones may still change in this planning round. */
 final class ZoneActivity {
     private final Map<Tile, List<ZoneLoad>> loadsByTile = new HashMap<>();
+    private final Map<ZoneKey, List<ZoneLoad>> loadsByFixedZone = new LinkedHashMap<>();
     private final Set<ZoneAssignment> readyEvaluators = new HashSet<>();
     private int remainingWarmChangeCount;
 
@@ -30,14 +32,15 @@ final class ZoneActivity {
                 .forEach(zone -> loadsByTile.put(ZoneKeys.getTile(zone), new ArrayList<>()));
         for (NodeReport report : observation.getLiveReports()) {
             for (ZoneLoad load : report.getZoneLoadsList()) {
-                if (FixedZones.isFixed(load.getZone().getSelector())) {
-                    continue;
-                }
                 if (load.getReady()) {
                     readyEvaluators.add(StateView.createAssignment(
                             load.getZone(), report.getMember().getNodeId()));
                 }
-                if (load.getQueryCount() > 0
+                if (FixedZones.isFixed(load.getZone().getSelector())) {
+                    loadsByFixedZone
+                            .computeIfAbsent(load.getZone(), _ -> new ArrayList<>())
+                            .add(load);
+                } else if (load.getQueryCount() > 0
                         || view.isZoneAssigned(
                                 load.getZone(), report.getMember().getNodeId())) {
                     loadsByTile
@@ -80,6 +83,9 @@ final class ZoneActivity {
 
     /** Returns the loads of all evaluators and selectors of one shard. */
     List<ZoneLoad> getLoads(ZoneKey zone) {
+        if (FixedZones.isFixed(zone.getSelector())) {
+            return loadsByFixedZone.getOrDefault(zone, List.of());
+        }
         return getLoads(ZoneKeys.getTile(zone)).stream()
                 .filter(load -> load.getZone().getShard() == zone.getShard())
                 .toList();
@@ -88,6 +94,14 @@ final class ZoneActivity {
     /** Returns the loads of all evaluators, shards and selectors of a zone. */
     List<ZoneLoad> getLoads(Tile tile) {
         return loadsByTile.getOrDefault(tile, List.of());
+    }
+
+    Set<ZoneKey> getFixedZones() {
+        return loadsByFixedZone.keySet();
+    }
+
+    boolean hasQueries(ZoneKey shard) {
+        return getLoads(shard).stream().anyMatch(load -> load.getQueryCount() > 0);
     }
 
     boolean isWarm(Tile tile) {

@@ -32,7 +32,7 @@ final class ZoneBalancer {
         this.coordinators = coordinators;
         this.activity = activity;
         shards = new ArrayList<>(table.listShards().stream()
-                .filter(shard -> isEditable.test(shard.getTile()))
+                .filter(shard -> shard.isFixed() || isEditable.test(shard.getTile()))
                 .toList());
     }
 
@@ -63,6 +63,12 @@ final class ZoneBalancer {
                         || (shard.evaluatorIds().getFirst() == nodeId
                                 && !coordinators.isAssignable(keptIds.getFirst()));
                 if (coordinators.isAssignable(nodeId) || (!isRequired && coordinators.isBrieflyAbsent(nodeId))) {
+                    continue;
+                }
+                if (!mayMove(shard, nodeId)) {
+                    if (keptIds.isEmpty()) {
+                        table.startEvaluator(shard, selectRequiredNode(shard).orElseThrow());
+                    }
                     continue;
                 }
                 Optional<Integer> targetId = isRequired
@@ -122,7 +128,7 @@ final class ZoneBalancer {
                         nodeId -> coordinators.hasRoom(nodeId, shard.cores())
                                 && coordinators.mayStartLoading(nodeId)
                                 && !coordinators.getHost(nodeId).equals(coordinators.getHost(sourceId)))
-                .filter(nodeId -> isInOneLane(shard) || !table.sharesLane(nodeId, keptIds))
+                .filter(nodeId -> mayMove(shard, sourceId) && (isInOneLane(shard) || !table.sharesLane(nodeId, keptIds)))
                 .map(targetId -> new Move(shard, sourceId, targetId));
     }
 
@@ -141,6 +147,13 @@ final class ZoneBalancer {
         } while (move.isPresent() && tryMove(move.get()));
     }
 
+    /** A move of a fixed zone applies at once, so the other evaluator must serve its queries meanwhile. */
+    private boolean mayMove(Shard shard, int sourceId) {
+        return !shard.isFixed()
+                || !shard.isWarm()
+                || shard.listOtherIds(sourceId).stream().anyMatch(nodeId -> activity.canServe(shard.zone(), nodeId));
+    }
+
     private Optional<Integer> selectRequiredNode(Shard shard) {
         IntPredicate canLoad = nodeId -> !shard.isWarm() || coordinators.canLoadZone(nodeId);
         return table.selectNode(shard, List.of(), canLoad.and(nodeId -> coordinators.hasRoom(nodeId, shard.cores())))
@@ -152,7 +165,7 @@ final class ZoneBalancer {
     private Optional<Move> findMove(Shard shard, int sourceId) {
         return table.selectNode(
                         shard, shard.listOtherIds(sourceId), nodeId -> coordinators.hasRoom(nodeId, shard.cores()))
-                .filter(nodeId -> !shard.isWarm() || coordinators.mayRebalance(nodeId))
+                .filter(nodeId -> mayMove(shard, sourceId) && (!shard.isWarm() || coordinators.mayRebalance(nodeId)))
                 .map(targetId -> new Move(shard, sourceId, targetId));
     }
 

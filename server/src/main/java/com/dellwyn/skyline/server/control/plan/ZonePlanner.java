@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
+import com.dellwyn.skyline.server.proto.FixedZonePlacement;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ final class ZonePlanner {
     /** Without {@code trucks}, zones are neither resized nor balanced. */
     ClusterState planZones(Optional<Samples> trucks) {
         if (coordinators.getAssignableIds().isEmpty()) {
-            return buildState(view.getZoneMap(), List.of());
+            return buildState(view.getZoneMap(), List.of(), view.getState().getFixedZonesList());
         }
         cpu.recordReports(view, observation);
         Map<Boolean, List<ZoneChange>> changesByReadiness = listStartedChanges().stream()
@@ -70,14 +71,19 @@ final class ZonePlanner {
         ZoneSize size = ZoneSize.selectSize(policy, view.getState(), samples.sumWeights());
 
         KdTree activated = ZoneChange.applyChanges(view.getZoneMap(), changesByReadiness.getOrDefault(true, List.of()));
-        recordEvaluators(activated, ZoneChange.applyChanges(activated, pendingChanges));
-        KdTree current = planRedundancy(createTable(activated, activated, samples, size), isEditable);
+        List<FixedZonePlacement> fixedZones = FixedZoneTracker.listPlacements(view, activity, history);
+        recordEvaluators(activated, ZoneChange.applyChanges(activated, pendingChanges), fixedZones);
+        ShardTable currentTable = createTable(activated, activated, samples, size);
+        currentTable.addFixedZones(fixedZones, activity);
+        planRedundancy(currentTable, isEditable);
+        KdTree current = currentTable.buildMap();
         KdTree next = ZoneChange.applyChanges(current, pendingChanges);
         if (trucks.isPresent()) {
             next = new ZoneResizer(policy, size, activity, coordinators, history, samples, isEditable)
                     .resizeZones(next);
         }
         ShardTable table = createTable(next, current, samples, size);
+        table.addFixedZones(currentTable.listFixedZones(), activity);
         ZoneBalancer balancer = new ZoneBalancer(table, coordinators, activity, isEditable);
         balancer.placeNewShards(policy.getZoneReplicas());
         balancer.evacuateEvaluators();
@@ -86,7 +92,7 @@ final class ZonePlanner {
             balancer.relieveNodes();
             balancer.balanceEvaluators();
         }
-        return buildState(current, ZoneChange.findChanges(current, table.buildMap()));
+        return buildState(current, ZoneChange.findChanges(current, table.buildMap()), table.listFixedZones());
     }
 
     private List<ZoneChange> listStartedChanges() {
@@ -96,14 +102,18 @@ final class ZonePlanner {
                 : ZoneChange.findChanges(view.getZoneMap(), KdTree.decode(state.getNextZonesList()));
     }
 
-    private void recordEvaluators(KdTree current, KdTree next) {
+    private void recordEvaluators(KdTree current, KdTree next, List<FixedZonePlacement> fixedZones) {
+        Stream<ZoneAssignment> mappedEvaluators = Stream.of(current, next)
+                .flatMap(zones -> StateView.listEvaluators(zones.getLeaves()).stream())
+                .distinct()
+                .filter(evaluator -> activity.isWarm(ZoneKeys.getTile(evaluator.getZone()))
+                        || view.getState().getWarmingZonesList().contains(evaluator));
+        Stream<ZoneAssignment> fixedEvaluators = fixedZones.stream()
+                .filter(placement -> activity.hasQueries(placement.getZone()))
+                .flatMap(placement -> placement.getNodeIdsList().stream()
+                        .map(nodeId -> StateView.createAssignment(placement.getZone(), nodeId)));
         coordinators.recordEvaluators(
-                Stream.of(current, next)
-                        .flatMap(zones -> StateView.listEvaluators(zones.getLeaves()).stream())
-                        .distinct()
-                        .filter(evaluator -> activity.isWarm(ZoneKeys.getTile(evaluator.getZone()))
-                                || view.getState().getWarmingZonesList().contains(evaluator))
-                        .toList(),
+                Stream.concat(mappedEvaluators, fixedEvaluators).toList(),
                 evaluator -> activity.canServe(evaluator.getZone(), evaluator.getNodeId()));
     }
 
@@ -115,7 +125,7 @@ final class ZonePlanner {
         return new ShardTable(zones, coordinators, warmTiles, trucks, size.truckLimit());
     }
 
-    private KdTree planRedundancy(ShardTable table, Predicate<Tile> isEditable) {
+    private void planRedundancy(ShardTable table, Predicate<Tile> isEditable) {
         RedundancyPlanner planner = new RedundancyPlanner(table, coordinators, activity);
         planner.removeFailedEvaluators(
                 zone -> view.findRoute(zone).map(ZoneRoute::nodeIds).orElse(List.of()));
@@ -126,7 +136,6 @@ final class ZonePlanner {
             planner.addMissingEvaluators(isEditable);
             planner.balanceOrder();
         }
-        return table.buildMap();
     }
 
     /** An evacuation that lacks memory ends only if it has another target, because the next round would otherwise repeat it. */
@@ -154,7 +163,7 @@ final class ZonePlanner {
         return isAbandoned;
     }
 
-    private ClusterState buildState(KdTree current, List<ZoneChange> changes) {
+    private ClusterState buildState(KdTree current, List<ZoneChange> changes, List<FixedZonePlacement> fixedZones) {
         Map<Boolean, List<ZoneChange>> changesByColdness = changes.stream()
                 .collect(Collectors.partitioningBy(
                         change -> change.listSuccessors(activity).isEmpty()));
@@ -173,6 +182,8 @@ final class ZonePlanner {
                         successors.isEmpty()
                                 ? List.of()
                                 : ZoneChange.applyChanges(current, changes).encode())
+                .clearFixedZones()
+                .addAllFixedZones(fixedZones)
                 .clearWarmingZones()
                 .addAllWarmingZones(successors)
                 .build();
