@@ -135,8 +135,7 @@ final class Coordinators {
     boolean isBrieflyAbsent(int nodeId) {
         return view.findMember(nodeId)
                 .filter(member -> !member.getDraining() && Roles.isActive(member, Roles.COORDINATOR))
-                .filter(member ->
-                        member.getDown() ? observation.hasRecentFailure(List.of(member)) : member.getStopping())
+                .filter(member -> member.getDown() ? observation.wasHeardRecently(nodeId) : member.getStopping())
                 .isPresent();
     }
 

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.FixedZones;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.proto.FixedZonePlacement;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import com.dellwyn.skyline.server.proto.FixedZonePlacement;
 
 /**
  * The CPU time that one evaluator of each shard needs, and the CPU time that each node has for evaluators. Both are moving

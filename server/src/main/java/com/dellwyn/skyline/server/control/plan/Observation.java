@@ -145,7 +145,12 @@ public final class Observation {
     boolean hasRecentFailure(List<Member> members) {
         return members.stream()
                 .map(Member::getNodeId)
-                .anyMatch(nodeId -> hasTimedOut(nodeId) && getSilenceMs(nodeId) < RECENT_FAILURE_MS);
+                .anyMatch(nodeId -> hasTimedOut(nodeId) && wasHeardRecently(nodeId));
+    }
+
+    /** Returns whether a node may soon be back. Its silence counts from this leader's start at the earliest. */
+    boolean wasHeardRecently(int nodeId) {
+        return getSilenceMs(nodeId) < RECENT_FAILURE_MS;
     }
 
     /** Returns whether a node has just fallen silent, or has just started or returned. */

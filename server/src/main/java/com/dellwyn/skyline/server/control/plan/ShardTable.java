@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.control.plan;
 
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.FixedZones;
 import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.proto.FixedZonePlacement;
-import com.dellwyn.skyline.server.cluster.FixedZones;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -128,7 +128,8 @@ final class ZoneBalancer {
                         nodeId -> coordinators.hasRoom(nodeId, shard.cores())
                                 && coordinators.mayStartLoading(nodeId)
                                 && !coordinators.getHost(nodeId).equals(coordinators.getHost(sourceId)))
-                .filter(nodeId -> mayMove(shard, sourceId) && (isInOneLane(shard) || !table.sharesLane(nodeId, keptIds)))
+                .filter(nodeId ->
+                        mayMove(shard, sourceId) && (isInOneLane(shard) || !table.sharesLane(nodeId, keptIds)))
                 .map(targetId -> new Move(shard, sourceId, targetId));
     }
 

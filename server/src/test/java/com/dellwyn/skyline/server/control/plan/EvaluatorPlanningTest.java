@@ -80,6 +80,8 @@ final class EvaluatorPlanningTest {
 
         cluster.liveIds.remove(3);
         cluster.runSeconds(10);
+        cluster.electControlLeader();
+        cluster.runSeconds(2);
         StateView view = new StateView(cluster.state);
         assertThat(cluster.getZones())
                 .allSatisfy(zone -> assertThat(

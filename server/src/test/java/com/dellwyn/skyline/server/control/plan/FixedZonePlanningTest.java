@@ -39,7 +39,8 @@ final class FixedZonePlanningTest {
         completesLoading = false;
         cluster.state = Planner.planDrain(cluster.state, 4);
         cluster.runSeconds(10);
-        assertThat(SELECTORS).allMatch(selector -> listEvaluators(selector).stream().anyMatch(readyEvaluators::contains));
+        assertThat(SELECTORS)
+                .allMatch(selector -> listEvaluators(selector).stream().anyMatch(readyEvaluators::contains));
 
         completesLoading = true;
         cluster.runSeconds(5);

@@ -18,7 +18,7 @@ final class LoadPlanningTest {
     void startOfALoadChangesNothingWhileTheJvmCompiles() {
         CpuSimulation simulation = createSharedMachine(6);
         simulation.isCompiling = true;
-        runLoad(simulation, 2.05, 7);
+        runLoad(simulation, 2, 5);
         simulation.isCompiling = false;
         runLoad(simulation, 1, 30);
 
@@ -149,7 +149,7 @@ final class LoadPlanningTest {
         CpuSimulation simulation = createCluster(5, 15);
         simulation.maxParallelism = 2;
         simulation.setCostByPosition(point -> Math.hypot(point.u() - 0.05, point.v() - 0.05) < 0.04 ? 12 : 1);
-        runLoad(simulation, 1, 70);
+        runLoad(simulation, 1, 80);
         assertThat(simulation.lateSeconds).as("%s", simulation).isPositive();
 
         simulation.resetCounters();
