@@ -22,6 +22,9 @@ final class AnswerPrefix {
     private static final int FIXED_BYTES = 160;
     private static final int MAX_SLACK_FACTOR = 8;
 
+    /** Insertions that may move more rows than this are slower than a merge sort. */
+    private static final long MAX_INSERTION_MOVE_COUNT = 1 << 15;
+
     // The columns of a row.
     private static final int KEY = 0;
     private static final int MILES = 1;
@@ -42,6 +45,10 @@ final class AnswerPrefix {
     private float pickupZ;
     private double[] rows = DoubleArrays.EMPTY_ARRAY;
     private int size;
+
+    /** The rows before this one are in order. */
+    private int sortedCount;
+
     private int slack;
     private double boundKey;
     private double boundMiles;
@@ -114,41 +121,77 @@ final class AnswerPrefix {
         if (order > 0 || (order == 0 && TruckRecord.compareIds(truck, Objects.requireNonNull(boundId)) > 0)) {
             return;
         }
-        int offset = size++ * ROW_SIZE;
-        if (offset == rows.length) {
+        if (size++ * ROW_SIZE == rows.length) {
             rows = Arrays.copyOf(rows, Math.min(2 * size + 6, getMaxSize()) * ROW_SIZE);
         }
-        rows[offset + KEY] = key;
-        rows[offset + MILES] = miles;
-        rows[offset + PROBABILITY] = probability;
-        rows[offset + SLOT] = slot;
+        setRow(size - 1, key, miles, probability, slot);
         if (size == getMaxSize()) {
             sortMembers(trucks);
             size -= slack;
+            sortedCount = size;
             boundKey = rows[(size - 1) * ROW_SIZE + KEY];
             boundMiles = rows[(size - 1) * ROW_SIZE + MILES];
             boundId = trucks.copyId(getSlot(size - 1));
         }
     }
 
+    /** The members must be sorted. */
     void removeMembers(IntPredicate isRemoved) {
         int keptCount = 0;
         for (int rank = 0; rank < size; rank++) {
-            if (!isRemoved.test(getSlot(rank))) {
-                System.arraycopy(rows, rank * ROW_SIZE, rows, keptCount++ * ROW_SIZE, ROW_SIZE);
+            if (!isRemoved.test(getSlot(rank)) && keptCount++ < rank) {
+                setRow(
+                        keptCount - 1,
+                        rows[rank * ROW_SIZE + KEY],
+                        rows[rank * ROW_SIZE + MILES],
+                        getProbability(rank),
+                        getSlot(rank));
             }
         }
         size = keptCount;
+        sortedCount = size;
     }
 
-    /** Takes linear time if few members are out of order. */
     void sortMembers(ZoneTrucks trucks) {
-        it.unimi.dsi.fastutil.Arrays.mergeSort(
-                0, size, (left, right) -> compareRows(left, right, trucks), this::swapRows);
+        if ((long) (size - sortedCount) * size > MAX_INSERTION_MOVE_COUNT) {
+            it.unimi.dsi.fastutil.Arrays.mergeSort(
+                    0, size, (left, right) -> compareRows(left, right, trucks), this::swapRows);
+            sortedCount = size;
+        }
+        for (; sortedCount < size; sortedCount++) {
+            insertRow(sortedCount, trucks);
+        }
+    }
+
+    /** Moves {@code row} to its rank among the rows before it, which are in order. */
+    private void insertRow(int row, ZoneTrucks trucks) {
+        int rank = 0;
+        for (int end = row; rank < end; ) {
+            int middle = (rank + end) >>> 1;
+            if (compareRows(middle, row, trucks) < 0) {
+                rank = middle + 1;
+            } else {
+                end = middle;
+            }
+        }
+        double key = rows[row * ROW_SIZE + KEY];
+        double miles = rows[row * ROW_SIZE + MILES];
+        double probability = getProbability(row);
+        int slot = getSlot(row);
+        System.arraycopy(rows, rank * ROW_SIZE, rows, (rank + 1) * ROW_SIZE, (row - rank) * ROW_SIZE);
+        setRow(rank, key, miles, probability, slot);
+    }
+
+    private void setRow(int rank, double key, double miles, double probability, int slot) {
+        rows[rank * ROW_SIZE + KEY] = key;
+        rows[rank * ROW_SIZE + MILES] = miles;
+        rows[rank * ROW_SIZE + PROBABILITY] = probability;
+        rows[rank * ROW_SIZE + SLOT] = slot;
     }
 
     private void removeAll() {
         size = 0;
+        sortedCount = 0;
         totalCount = 0;
         boundKey = Double.POSITIVE_INFINITY;
         boundId = null;

@@ -25,7 +25,7 @@ final class CriteriaTree {
     private static final int AXIS_COUNT = 3;
 
     /** The criteria by which the levels of a city divide in turn. -1 stands for the widest axis. */
-    private static final int[] TURNS = {-1, -1, 0, -1, -1, 1, 2};
+    private static final int[] TURNS = {0, 1, 2, -1};
 
     /** Nodes that are larger and wider than this are divided only by position. */
     private static final int MIN_SPATIAL_SIZE = 2_048;

@@ -17,9 +17,9 @@ final class FrontierCost {
     private static final double BATCHES_PER_SECOND = 10;
 
     // Measured on the workloads; see journal/query-filters.md.
-    private static final double FIXED_CORES = 2e-3;
+    private static final double FIXED_CORES = 1.5e-3;
     private static final double SECONDS_PER_ROW_CHANGE = 15e-6;
-    private static final double SECONDS_PER_SCANNED_ROW = 1e-9;
+    private static final double SECONDS_PER_SCANNED_ROW = 0.5e-9;
     private static final double SECONDS_PER_PROBABILITY = 1.5e-6;
 
     private final FrontierUpdater updater;

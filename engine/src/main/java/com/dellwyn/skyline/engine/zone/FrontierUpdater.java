@@ -20,9 +20,6 @@ final class FrontierUpdater {
     /** Neighbours in the tree mostly have the same few witnesses. */
     private static final int RECENT_WITNESS_COUNT = 4;
 
-    /** A scan of a larger frontier costs more than the nodes that it prunes. */
-    private static final int MAX_NODE_SCAN_SIZE = 256;
-
     /** A truck that a batch has added or changed. */
     record Arrival(int slot, long criteria, Ball ball) {}
 
@@ -238,13 +235,13 @@ final class FrontierUpdater {
     private final class UncoveredSearch implements CriteriaTree.Search {
         private final long bestCriteria;
         private final int slotMask;
-        private final boolean scansForNodes;
+        private final long lowSquaredChord;
         private final float lowChord;
         private final float highChord;
 
         UncoveredSearch(long bestCriteria, long lowSquaredChord, long highSquaredChord, int slotMask) {
             this.slotMask = slotMask;
-            scansForNodes = frontier.size <= MAX_NODE_SCAN_SIZE;
+            this.lowSquaredChord = lowSquaredChord;
             this.bestCriteria = bestCriteria;
             lowChord = (float) (Math.sqrt((double) lowSquaredChord) / Point.EARTH_RADIUS_CM);
             highChord = (float) (Math.sqrt((double) highSquaredChord) / Point.EARTH_RADIUS_CM);
@@ -271,9 +268,8 @@ final class FrontierUpdater {
                 return false;
             }
             long criteria = Criteria.selectWorst(best, bestCriteria);
-            return scansForNodes
-                    ? mayBeUncovered(criteria, minChord)
-                    : isAdmitted(criteria, minChord) && !hasRecentWitness(criteria, toSquaredChord(minChord));
+            return isAdmitted(criteria, minChord)
+                    && !hasWitness(criteria, Math.max(lowSquaredChord, toSquaredChord(minChord)));
         }
 
         @Override

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.model.Criteria;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The trucks that have no witness for one query, as unordered rows. Invariant between batches: every truck that the query selects,
@@ -11,7 +12,10 @@ import java.util.BitSet;
  * <p>Distances are exact squared chords from the pickup.
  */
 final class QueryFrontier {
-    static final int BYTES_PER_ROW = 36;
+    static final int BYTES_PER_ROW = 36 + FrontierIndex.BYTES_PER_ROW;
+
+    /** A scan of fewer rows is as fast as the index. */
+    private static final int MIN_INDEXED_SIZE = 96;
 
     int size;
     int[] slots = {};
@@ -22,27 +26,43 @@ final class QueryFrontier {
     /** The probability that was last reported, or 0 if it is below the query's cutoff. */
     double[] values = {};
 
+    /** Built at the first search that can use it. */
+    private @Nullable FrontierIndex index;
+
+    /** The rows that can be added until the index is replaced, so that its buckets follow the rows. */
+    private int remainingAdditionCount;
+
     /** Returns the new row, whose value is 0. */
     int addRow(int slot, long truckCriteria, long nearChord, long farChord) {
         if (size == slots.length) {
-            resizeColumns(size + size / 4 + 8);
+            resizeColumns(size + size / 2 + 8);
         }
         slots[size] = slot;
         criteria[size] = truckCriteria;
         nearChords[size] = nearChord;
         farChords[size] = farChord;
         values[size] = 0;
+        if (--remainingAdditionCount < 0) {
+            index = null;
+        }
+        toggleIndexedRow(size);
         return size++;
     }
 
     /** Moves the last row to {@code row}. */
     void removeRow(int row) {
         size--;
+        toggleIndexedRow(size);
+        if (row == size) {
+            return;
+        }
+        toggleIndexedRow(row);
         slots[row] = slots[size];
         criteria[row] = criteria[size];
         nearChords[row] = nearChords[size];
         farChords[row] = farChords[size];
         values[row] = values[size];
+        toggleIndexedRow(row);
     }
 
     void trimIfSparse() {
@@ -69,9 +89,18 @@ final class QueryFrontier {
     /** Returns the least far distance of the rows that are no worse than {@code truckCriteria}, or {@link Long#MAX_VALUE}. */
     long findMinFarChord(long truckCriteria) {
         long least = Long.MAX_VALUE;
-        for (int row = 0; row < size; row++) {
-            if (Criteria.isNoWorse(criteria[row], truckCriteria)) {
-                least = Math.min(least, farChords[row]);
+        FrontierIndex bitmaps = prepareIndex();
+        if (bitmaps != null) {
+            bitmaps.selectBetterRows(truckCriteria, Long.MAX_VALUE);
+        }
+        for (int word = 0; word * Long.SIZE < size; word++) {
+            for (long bits = bitmaps == null ? maskRows(word) : bitmaps.findBetterRows(word);
+                    bits != 0;
+                    bits &= bits - 1) {
+                int row = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                if (Criteria.isNoWorse(criteria[row], truckCriteria)) {
+                    least = Math.min(least, farChords[row]);
+                }
             }
         }
         return least;
@@ -88,20 +117,59 @@ final class QueryFrontier {
     }
 
     private void markRows(long[] ownChords, long rivalCriteria, long rivalChord, BitSet markedSlots) {
-        for (int row = 0; row < size; row++) {
-            if (dominates(rivalCriteria, rivalChord, criteria[row], ownChords[row])) {
-                markedSlots.set(slots[row]);
+        FrontierIndex bitmaps = prepareIndex();
+        if (bitmaps != null) {
+            bitmaps.selectWorseRows(rivalCriteria, rivalChord);
+        }
+        for (int word = 0; word * Long.SIZE < size; word++) {
+            for (long bits = maskRows(word) & (bitmaps == null ? -1 : bitmaps.findWorseRows(word));
+                    bits != 0;
+                    bits &= bits - 1) {
+                int row = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                if (dominates(rivalCriteria, rivalChord, criteria[row], ownChords[row])) {
+                    markedSlots.set(slots[row]);
+                }
             }
         }
     }
 
     private int findRival(long[] rivalChords, int firstRow, long truckCriteria, long chord) {
-        for (int row = firstRow; row < size; row++) {
-            if (dominates(criteria[row], rivalChords[row], truckCriteria, chord)) {
-                return row;
+        FrontierIndex bitmaps = prepareIndex();
+        if (bitmaps != null) {
+            bitmaps.selectBetterRows(truckCriteria, chord);
+        }
+        long firstMask = -1L << firstRow;
+        for (int word = firstRow / Long.SIZE; word * Long.SIZE < size; word++, firstMask = -1) {
+            for (long bits = firstMask & (bitmaps == null ? maskRows(word) : bitmaps.findBetterRows(word));
+                    bits != 0;
+                    bits &= bits - 1) {
+                int row = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                if (dominates(criteria[row], rivalChords[row], truckCriteria, chord)) {
+                    return row;
+                }
             }
         }
         return -1;
+    }
+
+    /** Returns the rows from {@code 64 * word} on as bits. There must be one. */
+    private long maskRows(int word) {
+        return -1L >>> Math.max(0, (word + 1) * Long.SIZE - size);
+    }
+
+    /** Returns null if the frontier is too small for an index. */
+    private @Nullable FrontierIndex prepareIndex() {
+        if (index == null && size >= MIN_INDEXED_SIZE) {
+            index = new FrontierIndex(this);
+            remainingAdditionCount = size;
+        }
+        return index;
+    }
+
+    private void toggleIndexedRow(int row) {
+        if (index != null) {
+            index.toggleRow(row);
+        }
     }
 
     private static boolean dominates(long rivalCriteria, long rivalChord, long ownCriteria, long ownChord) {
@@ -110,6 +178,7 @@ final class QueryFrontier {
     }
 
     private void resizeColumns(int capacity) {
+        index = null;
         slots = Arrays.copyOf(slots, capacity);
         criteria = Arrays.copyOf(criteria, capacity);
         nearChords = Arrays.copyOf(nearChords, capacity);
