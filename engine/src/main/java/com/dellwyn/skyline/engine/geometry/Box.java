@@ -12,12 +12,4 @@ public record Box(float minU, float maxU, float minV, float maxV) {
                 Math.min(minV, other.minV),
                 Math.max(maxV, other.maxV));
     }
-
-    public Box intersect(Box other) {
-        return new Box(
-                Math.max(minU, other.minU),
-                Math.min(maxU, other.maxU),
-                Math.max(minV, other.minV),
-                Math.min(maxV, other.maxV));
-    }
 }

@@ -62,9 +62,4 @@ public final class ZoneKeys {
                 ? selector
                 : DIGEST_PREFIX + Hashing.sha256().hashBytes(bytes);
     }
-
-    /** Returns whether {@code selector} is a digest, for which no zone can be loaded. */
-    public static boolean isAbbreviated(String selector) {
-        return selector.startsWith(DIGEST_PREFIX);
-    }
 }

@@ -118,7 +118,4 @@ public interface Fleet {
     default Optional<Confirmation> findLatestConfirmation() {
         return Optional.empty();
     }
-
-    /** Returns whether the node has confirmed a sequence within the last 2 s, and so is a leader that this gateway reaches. */
-    boolean isLiveLeader(int nodeId);
 }

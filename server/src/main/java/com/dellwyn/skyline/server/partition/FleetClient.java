@@ -185,11 +185,6 @@ public final class FleetClient implements Fleet, AutoCloseable {
     }
 
     @Override
-    public boolean isLiveLeader(int nodeId) {
-        return confirmer.isLiveLeader(nodeId);
-    }
-
-    @Override
     public void close() {
         router.close();
     }

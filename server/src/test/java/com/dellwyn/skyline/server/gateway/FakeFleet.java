@@ -98,11 +98,6 @@ class FakeFleet implements Fleet {
     }
 
     @Override
-    public boolean isLiveLeader(int nodeId) {
-        return nodeId == LEADER_NODE_ID;
-    }
-
-    @Override
     public void checkBulkCapacity() {
         if (isOverloaded) {
             throw Status.RESOURCE_EXHAUSTED.withDescription("overloaded").asRuntimeException();

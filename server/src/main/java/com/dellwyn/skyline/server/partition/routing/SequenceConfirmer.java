@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -36,8 +35,6 @@ public final class SequenceConfirmer {
     /** How long a round may delay its successor. */
     private static final Duration MAX_ROUND_WAIT = Duration.ofMillis(50);
 
-    private static final Duration LIVE_LEADER_DURATION = Duration.ofSeconds(2);
-
     private record Reply(int nodeId, List<Integer> partitions, Map<Integer, Long> sequences, boolean isRestoring) {}
 
     private final NodeRuntime runtime;
@@ -45,9 +42,6 @@ public final class SequenceConfirmer {
     private final Supplier<ClusterView> views;
     private final Leaders leaders;
     private final BatchConfirmations batchConfirmations = new BatchConfirmations();
-
-    /** By node, the start of the last round in which it confirmed a sequence. */
-    private final Map<Integer, Long> confirmationTimesNanos = new ConcurrentHashMap<>();
 
     private CompletableFuture<long[]> latestRound = CompletableFuture.completedFuture(new long[0]);
     private boolean isLatestRoundOpen;
@@ -76,8 +70,7 @@ public final class SequenceConfirmer {
     }
 
     /** See {@link BatchConfirmations}. */
-    void recordCommit(int nodeId, PendingBatch batch, long sequence) {
-        confirmationTimesNanos.merge(nodeId, batch.creationNanos, Math::max);
+    void recordCommit(PendingBatch batch, long sequence) {
         batchConfirmations.recordCommit(batch.message.getPartition(), batch.creationNanos, sequence);
     }
 
@@ -94,11 +87,6 @@ public final class SequenceConfirmer {
     public boolean isCutOff(long[] sequences) {
         return IntStream.range(0, sequences.length)
                 .anyMatch(partition -> sequences[partition] == UNCONFIRMED && leaders.isCutOff(partition));
-    }
-
-    public boolean isLiveLeader(int nodeId) {
-        Long timeNanos = confirmationTimesNanos.get(nodeId);
-        return timeNanos != null && runtime.getMonotonicNs() - timeNanos < LIVE_LEADER_DURATION.toNanos();
     }
 
     private long[] runRound() {
@@ -128,9 +116,6 @@ public final class SequenceConfirmer {
             askLeaders(partitions, askedNodeIds, replies);
             hasFailure = false;
             for (Reply reply = awaitReply(replies); reply != null; reply = replies.poll()) {
-                if (reply.sequences().values().stream().anyMatch(sequence -> sequence != UNCONFIRMED)) {
-                    confirmationTimesNanos.merge(reply.nodeId(), startNanos, Math::max);
-                }
                 hasLockedPartition |= reply.isRestoring();
                 for (int partition : reply.partitions()) {
                     sequences[partition] =

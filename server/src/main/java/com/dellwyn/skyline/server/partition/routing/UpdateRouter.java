@@ -302,7 +302,7 @@ public final class UpdateRouter implements AutoCloseable {
                     nodeId, batch, Status.fromCodeValue(reply.getErrorCode()).withDescription(reply.getErrorMessage()));
         } else if (outbox.removeBatch(batch)) {
             if (!reply.getResult().getRestoring()) {
-                confirmer.recordCommit(nodeId, batch, reply.getResult().getSequence());
+                confirmer.recordCommit(batch, reply.getResult().getSequence());
             }
             onResult(batch, reply);
             if (outbox.hasQueuedTrucks()) {

@@ -13,7 +13,6 @@ import com.dellwyn.skyline.server.proto.partition.RestoredRow;
 import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
-import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -28,10 +27,6 @@ public final class Formats {
     public static final long MAX_RESTORED_VERSION = 1L << 62;
 
     private Formats() {}
-
-    public static Command parseCommand(byte[] entry) {
-        return parseCommand(entry, VersionRange.BUILD.max());
-    }
 
     public static Command parseCommand(byte[] entry, int maxVersion) {
         try {
