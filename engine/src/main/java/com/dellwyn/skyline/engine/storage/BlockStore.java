@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * One block of primitive elements per slot, all in one array. Replacing a block creates no object, so the garbage
@@ -137,20 +138,33 @@ public final class BlockStore<A> {
         }
     }
 
-    /** Releases the free blocks once they are a quarter of all. */
+    /**
+     * Releases the free blocks once they are a quarter of all. If they have nearly exhausted the spare elements, it reclaims them
+     * within the array, because a heap that holds the store may have no room for a larger copy. It changes all offsets.
+     */
     public void compactIfSparse() {
         if (freeCount > end / 4 + MIN_SPARE_CAPACITY) {
             A oldArray = array;
             allocateArray(end - freeCount, 8);
-            freeOffsetsByClass.clear();
-            end = 0;
-            freeCount = 0;
-            for (int slot = 0; slot < blocks.length; slot++) {
-                if (getLength(slot) > 0) {
-                    insertBlock(slot, oldArray, getOffset(slot), getLength(slot));
-                }
-            }
+            moveBlocks(oldArray, IntStream.range(0, blocks.length).filter(slot -> getLength(slot) > 0));
+        } else if (freeCount > Math.max(capacity / 16, 4L * getSpareCount()) + MIN_SPARE_CAPACITY) {
+            moveBlocks(array, listSlotsByOffset());
         }
+    }
+
+    private IntStream listSlotsByOffset() {
+        return IntStream.range(0, blocks.length)
+                .filter(slot -> getLength(slot) > 0)
+                .mapToLong(slot -> (long) getOffset(slot) << Integer.SIZE | slot)
+                .sorted()
+                .mapToInt(key -> (int) key);
+    }
+
+    private void moveBlocks(A source, IntStream slots) {
+        freeOffsetsByClass.clear();
+        end = 0;
+        freeCount = 0;
+        slots.forEachOrdered(slot -> insertBlock(slot, source, getOffset(slot), getLength(slot)));
     }
 
     private void insertBlock(int slot, A source, int offset, int length) {

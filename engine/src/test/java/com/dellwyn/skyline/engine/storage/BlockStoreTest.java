@@ -41,6 +41,27 @@ final class BlockStoreTest {
     }
 
     @Test
+    void blocksThatChangeTheirSizeClassNeedNoSecondArray() {
+        BlockStore<float[]> store = new BlockStore<>(float[]::new);
+        store.reserveElements(SLOT_COUNT * 1_024);
+        float[] array = store.getArray();
+        float[] block = new float[1_024];
+        for (int length : new int[] {1_024, 992, 960}) {
+            for (int slot = 0; slot < SLOT_COUNT; slot++) {
+                Arrays.fill(block, slot);
+                store.put(slot, block, 0, length);
+                store.compactIfSparse();
+            }
+        }
+
+        assertThat(store.getArray()).isSameAs(array);
+        for (int slot = 0; slot < SLOT_COUNT; slot++) {
+            assertThat(Arrays.copyOfRange(array, store.getOffset(slot), store.getOffset(slot) + 960))
+                    .containsOnly(slot);
+        }
+    }
+
+    @Test
     void compactionReleasesRemovedBlocks() {
         BlockStore<float[]> store = new BlockStore<>(float[]::new);
         for (int slot = 0; slot < SLOT_COUNT; slot++) {

@@ -38,7 +38,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node whose heap has room for the zones of two of three equipment names. A query's key is the index of its name. */
 final class ZoneAdmissionTest {
@@ -200,14 +201,11 @@ final class ZoneAdmissionTest {
     }
 
     /** The zone may be refused or served. The simulation throws an {@link AssertionError} when it logs a failure. */
-    @Test
-    @ExpectedToFail(
-            value =
-                    "admission keeps no memory for the copy of the certificates, which updates of the same trucks cause",
-            withExceptions = AssertionError.class)
-    void admittedZoneDoesNotFailUnderUpdatesOfAConstantFleet() {
+    @ParameterizedTest
+    @ValueSource(ints = {26, 27, 28, 30})
+    void admittedZoneDoesNotFailUnderUpdatesOfAConstantFleet(int heapMb) {
         assignZonesToNode2(List.of(2));
-        startNode(2, 28 << 20).partitionBytes = 7 << 20;
+        startNode(2, heapMb << 20).partitionBytes = (heapMb << 20) / 4;
         Recorder client = openUnfilteredQuery(2);
 
         for (int sequence = 1; sequence <= 60; sequence++) {
