@@ -205,7 +205,7 @@ final class ZoneAdmissionTest {
     @ValueSource(ints = {26, 27, 28, 30})
     void admittedZoneDoesNotFailUnderUpdatesOfAConstantFleet(int heapMb) {
         assignZonesToNode2(List.of(2));
-        startNode(2, heapMb << 20).partitionBytes = (heapMb << 20) / 4;
+        startNode(2, heapMb << 20).partitionBytes = ((long) heapMb << 20) / 4;
         Recorder client = openUnfilteredQuery(2);
 
         for (int sequence = 1; sequence <= 60; sequence++) {
