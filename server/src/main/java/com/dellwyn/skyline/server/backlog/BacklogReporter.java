@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.backlog;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.memory.BytePool;
 import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.BacklogReport;
 import com.dellwyn.skyline.server.proto.BacklogRequest;
@@ -8,7 +9,6 @@ import com.dellwyn.skyline.server.proto.BacklogsGrpc;
 import com.dellwyn.skyline.server.proto.CpuState;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
-import com.dellwyn.skyline.server.transport.BacklogBudget;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.dellwyn.skyline.server.transport.Liveness;
 import io.grpc.stub.StreamObserver;
@@ -40,7 +40,7 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     private final Liveness liveness;
     private final Supplier<List<Backlog>> zoneBacklogs;
     private final Supplier<List<Backlog>> partitionBacklogs;
-    private final BacklogBudget budget;
+    private final BytePool budget;
     private final ScheduledExecutorService timer;
 
     // Confined to the timer's thread.
@@ -64,7 +64,7 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
         this.liveness = liveness;
         this.zoneBacklogs = zoneBacklogs;
         this.partitionBacklogs = partitionBacklogs;
-        budget = new BacklogBudget(runtime.getMaxHeapBytes());
+        budget = BoundedSender.createPool(runtime.getMaxHeapBytes());
         timer = runtime.createUrgentScheduler("backlog-reporter");
         cpu = new CpuMonitor(runtime.getCoreCount());
         failoverEndNs = runtime.getMonotonicNs();

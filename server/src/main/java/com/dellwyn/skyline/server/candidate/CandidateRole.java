@@ -3,6 +3,8 @@ package com.dellwyn.skyline.server.candidate;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.engine.feedback.FilterSet;
+import com.dellwyn.skyline.server.memory.BytePool;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.partition.PartitionObserver;
 import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
@@ -13,10 +15,8 @@ import com.dellwyn.skyline.server.proto.StreamInventory;
 import com.dellwyn.skyline.server.proto.StreamRequest;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.ZoneKey;
-import com.dellwyn.skyline.server.runtime.HeapCorrection;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
-import com.dellwyn.skyline.server.transport.BacklogBudget;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -35,7 +35,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,7 +51,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CandidateRole.class);
 
     private final PartitionStreams.Services services;
-    private final BacklogBudget backlog;
+    private final BytePool backlog;
     private final Map<Integer, ReadyReplica> replicas = new ConcurrentHashMap<>();
 
     /** Guarded by this, like the following fields, so that every engine learns of each stream exactly once. */
@@ -92,33 +91,21 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
 
     /** Creates a role that has the heap to itself. */
     public CandidateRole(NodeRuntime runtime, ScheduledExecutorService enginePool, MeterRegistry registry) {
-        this(runtime, enginePool, () -> 0, registry);
+        this(runtime, enginePool, new HeapLedger(runtime.getMaxHeapBytes()), registry);
     }
 
-    /** {@code otherBytes} returns the heap usage of the rest of the node, and must not block. */
     public CandidateRole(
-            NodeRuntime runtime, ScheduledExecutorService enginePool, LongSupplier otherBytes, MeterRegistry registry) {
+            NodeRuntime runtime, ScheduledExecutorService enginePool, HeapLedger ledger, MeterRegistry registry) {
         // A single thread runs the due ticks of all partitions before the timer, so their batches share one write.
         ScheduledExecutorService timer =
                 runtime.getCoreCount() == 1 ? enginePool : runtime.createScheduler("peer-coalescer");
-        backlog = new BacklogBudget(runtime.getMaxHeapBytes());
-        services = new PartitionStreams.Services(
-                runtime,
-                enginePool,
-                timer,
-                new CandidateMemory(
-                        runtime.getMaxHeapBytes(), otherBytes, new HeapCorrection(runtime)::computeUncountedBytes),
-                registry);
+        backlog = BoundedSender.createPool(runtime.getMaxHeapBytes());
+        services = new PartitionStreams.Services(runtime, enginePool, timer, ledger, registry);
         TaskGuard.repeatTask(timer, IDLE_CHECK_INTERVAL, () -> {
             long maxIdleNs =
                     2 * runtime.getTickSchedule().getEpochTick().period().toNanos();
             listEngines().forEach(engine -> engine.requestTickIfIdle(maxIdleNs));
         });
-    }
-
-    /** Returns the heap that the engines need. Does not block. */
-    public long getUsedBytes() {
-        return services.memory().getUsedBytes();
     }
 
     public List<BindableService> getServices() {

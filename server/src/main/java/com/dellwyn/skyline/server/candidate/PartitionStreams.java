@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.candidate.ShippingCounters;
 import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.server.backlog.BacklogMeter;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.model.EngineTicks;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.model.PoolParallelism;
@@ -44,7 +45,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
             NodeRuntime runtime,
             ScheduledExecutorService pool,
             ScheduledExecutorService coalescingTimer,
-            CandidateMemory memory,
+            HeapLedger memory,
             MeterRegistry registry) {}
 
     private record ClosedEpoch(long epoch, List<Runnable> entries) {}
@@ -64,7 +65,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
     /** Is created by the first tick. */
     private final Supplier<CandidateSource<Subscription>> source;
 
-    private final CandidateMemory.Account memory;
+    private final HeapLedger.EngineAccount memory;
     private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
     private final Queue<ClosedEpoch> closedEpochs = new ConcurrentLinkedQueue<>();
     private final Map<Subscription, Long> streamIds = new LinkedHashMap<>();
@@ -117,7 +118,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
         shippedCounter = registry.counter("skyline.candidate.changes.shipped");
         filteredCounter = registry.counter("skyline.candidate.changes.filtered");
         tickTimer = registry.timer("skyline.candidate.ticks");
-        memory = services.memory().openAccount();
+        memory = services.memory().openEngineAccount();
         source = Suppliers.memoize(() -> new CandidateSource<>(
                 sequence,
                 records.get(),

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.zone.Query;
+import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ResumePoint;
 import com.google.common.collect.Iterables;
@@ -46,7 +47,7 @@ final class AnswerHistory {
     private final Consumer<Query> queryCloser;
 
     private final LongSupplier nanoClock;
-    private final DetailBudget details;
+    private final ZoneAccount details;
     private final DeltaLog log = new DeltaLog();
     private final List<LoggedCut> cuts = new ArrayList<>();
     private final SetMultimap<QuerySpec, ServedQuery> attached = LinkedHashMultimap.create();
@@ -58,7 +59,7 @@ final class AnswerHistory {
     private int peakAttachedCount;
 
     /** {@code queryCloser} ends the evaluation of a query. */
-    AnswerHistory(Consumer<Query> queryCloser, LongSupplier nanoClock, DetailBudget details) {
+    AnswerHistory(Consumer<Query> queryCloser, LongSupplier nanoClock, ZoneAccount details) {
         this.details = details;
         this.queryCloser = queryCloser;
         this.nanoClock = nanoClock;

@@ -1,12 +1,12 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import com.dellwyn.skyline.server.memory.BytePool;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
-import com.dellwyn.skyline.server.transport.BacklogBudget;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -24,7 +24,7 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
     private final Map<Long, ZoneActor> zonesByQueryKey = new HashMap<>();
     private final Multiset<ZoneActor> usedZones = HashMultiset.create();
 
-    AnswerStream(ZoneRegistry zones, StreamObserver<ZoneFrames> frames, BacklogBudget backlog) {
+    AnswerStream(ZoneRegistry zones, StreamObserver<ZoneFrames> frames, BytePool backlog) {
         this.zones = zones;
         sender = new BoundedSender<>(frames, backlog);
         // The only message that nothing causes. Heartbeats would hide the failure of a node that sends but does not

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.memory.BytePool;
 import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
@@ -10,7 +11,7 @@ import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
-import com.dellwyn.skyline.server.transport.BacklogBudget;
+import com.dellwyn.skyline.server.transport.BoundedSender;
 import io.grpc.BindableService;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -69,11 +70,6 @@ public final class CoordinatorRole implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns the heap usage of the zones. Does not block. */
-    public long getUsedBytes() {
-        return zones.getUsedBytes();
-    }
-
     /** See {@link ZoneRegistry#tryLoadZones}. */
     public boolean tryLoadZones(List<ZoneKey> keys) {
         return zones.tryLoadZones(keys);
@@ -105,8 +101,8 @@ public final class CoordinatorRole implements AutoCloseable {
     }
 
     private final class Service extends CoordinatorGrpc.CoordinatorImplBase {
-        private final BacklogBudget backlog =
-                new BacklogBudget(services.runtime().getMaxHeapBytes());
+        private final BytePool backlog =
+                BoundedSender.createPool(services.runtime().getMaxHeapBytes());
 
         @Override
         public StreamObserver<QueryCommands> streamAnswers(StreamObserver<ZoneFrames> frames) {

@@ -5,6 +5,8 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.zone.AnswerSink;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.SharedChanges;
+import com.dellwyn.skyline.server.memory.HeapLedger;
+import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.WindowSummary;
@@ -12,7 +14,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the changes of one query as its client will receive them, and logs those that a cut causes. */
@@ -34,7 +35,7 @@ final class DeltaBuffer implements AnswerSink {
     private int totalCount;
     private int previousDigest;
     private final DeltaLog log;
-    private final DetailBudget budget;
+    private final ZoneAccount budget;
     private @Nullable FrameBuilder output;
     private boolean acceptsBlocks;
     private long queryKey;
@@ -64,11 +65,11 @@ final class DeltaBuffer implements AnswerSink {
 
     /** For a warm-up, which has no memory limit. */
     DeltaBuffer(QueryParameters parameters, DeltaLog log) {
-        this(parameters, log, new DetailBudget(Long.MAX_VALUE, new AtomicLong()));
+        this(parameters, log, new HeapLedger(Long.MAX_VALUE).openZoneAccount());
     }
 
     /** The buffer begins without an output, and expects an opening. */
-    DeltaBuffer(QueryParameters parameters, DeltaLog log, DetailBudget budget) {
+    DeltaBuffer(QueryParameters parameters, DeltaLog log, ZoneAccount budget) {
         this.budget = budget;
         this.parameters = parameters;
         this.includesDetails = parameters.includesDetails();
@@ -189,7 +190,7 @@ final class DeltaBuffer implements AnswerSink {
 
     private void chargeDelta(ByteString changes) {
         if (!hasDroppedDelta() && changes.size() > chargedBytes) {
-            droppedBytes = budget.tryCharge(chargedBytes, changes.size()) ? 0 : changes.size();
+            droppedBytes = budget.tryChargeDelta(chargedBytes, changes.size()) ? 0 : changes.size();
             chargedBytes = changes.size();
         }
     }

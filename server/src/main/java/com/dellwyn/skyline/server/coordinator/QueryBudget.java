@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.server.memory.ZoneAccount;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -9,19 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the CPU time that a zone spends on queries with very low thresholds among overlapping clouds, or with private
- * selectors, so that they cannot delay its other queries, and applies the limit of its {@link ZoneMemory} to openings. Used on the zone's thread.
+ * selectors, so that they cannot delay its other queries, and applies the limit of its {@link ZoneAccount} to openings. Used on the zone's thread.
  */
 final class QueryBudget {
     static final double MAX_EXTRA_CORES = 1.5;
 
     private final ToDoubleFunction<QueryParameters> extraCores;
-    private final ZoneMemory.Account memory;
+    private final ZoneAccount memory;
 
     /** Only the queries that cost more than an ordinary one. */
     private final Map<ServedQuery, Double> coresByQuery = new HashMap<>();
 
     /** {@code extraCores} estimates the cores that a query takes beyond an ordinary one. */
-    QueryBudget(ToDoubleFunction<QueryParameters> extraCores, ZoneMemory.Account memory) {
+    QueryBudget(ToDoubleFunction<QueryParameters> extraCores, ZoneAccount memory) {
         this.memory = memory;
         this.extraCores = extraCores;
     }

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 
 /** A query of a zone, with the position of its recent deltas. Used on the zone's thread. */
@@ -16,7 +17,7 @@ final class ServedQuery {
     /** When this query closes, once it is detached. */
     long expiryNs;
 
-    ServedQuery(QuerySpec spec, DeltaLog log, DetailBudget details, long firstCutNumber) {
+    ServedQuery(QuerySpec spec, DeltaLog log, ZoneAccount details, long firstCutNumber) {
         QueryParameters parameters = GatewayQueries.toParameters(spec);
         this.buffer = new DeltaBuffer(parameters, log, details);
         this.query = new Query(parameters, buffer);

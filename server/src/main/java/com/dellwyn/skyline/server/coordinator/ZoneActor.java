@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.model.EngineTicks;
 import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.proto.Backlog;
@@ -142,7 +143,7 @@ final class ZoneActor {
     private boolean runLifecycleTick() {
         try {
             return lifecycle.runTick();
-        } catch (ZoneMemory.LimitExceededException e) {
+        } catch (ZoneAccount.LimitExceededException e) {
             if (lifecycle.queries.hasPublishedCut()) {
                 throw e;
             }

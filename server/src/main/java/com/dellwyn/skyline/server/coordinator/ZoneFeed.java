@@ -8,6 +8,7 @@ import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.proto.FilterDifference;
 import com.dellwyn.skyline.server.proto.StreamInventory;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
@@ -31,7 +32,7 @@ final class ZoneFeed implements Upstream {
     private final Runnable tickRequester;
     private final PartitionLinks links;
     private final BacklogMeter backlog;
-    private final ZoneMemory.Account memory;
+    private final ZoneAccount memory;
     private final Counter refetchCounter;
     private final Queue<CandidateBatch> batches = new ConcurrentLinkedQueue<>();
     private final SubscriptionCommands.Builder feedback = SubscriptionCommands.newBuilder();
@@ -42,7 +43,7 @@ final class ZoneFeed implements Upstream {
             int partitionCount,
             PartitionLinks links,
             BacklogMeter backlog,
-            ZoneMemory.Account memory,
+            ZoneAccount memory,
             MeterRegistry meters,
             Runnable tickRequester) {
         this.tickRequester = tickRequester;

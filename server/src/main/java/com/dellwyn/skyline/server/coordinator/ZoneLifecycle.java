@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.phase.EnginePhases;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import io.micrometer.core.instrument.Counter;
@@ -19,8 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Moves one zone through the states of {@link ZoneState}, one step per tick. Used on the zone's thread, unless stated. */
 final class ZoneLifecycle {
     /** What all zones of a coordinator share. */
-    record Shared(
-            ZoneServices services, PartitionLinks links, MemoryAdmission admission, AtomicInteger liveZoneCount) {}
+    record Shared(ZoneServices services, PartitionLinks links, ZoneAdmission admission, AtomicInteger liveZoneCount) {}
 
     /**
      * The threads of one zone.
@@ -57,7 +57,7 @@ final class ZoneLifecycle {
     final ZoneQueries queries;
     final BacklogMeter backlog;
     final ZoneFeed feed;
-    final ZoneMemory.Account memory;
+    final ZoneAccount memory;
 
     private final ZoneKey key;
     private final Shared shared;
@@ -82,7 +82,7 @@ final class ZoneLifecycle {
                 services.runtime()::getMonotonicNs,
                 EnginePhases.createForZone(services.meters(), ZoneKeys.formatName(key)));
         int partitionCount = services.views().get().getPartitionCount();
-        memory = shared.admission().openAccount();
+        memory = services.ledger().openZoneAccount();
         feed = new ZoneFeed(
                 key, partitionCount, shared.links(), backlog, memory, services.meters(), threads.tickRequester());
         zone = new Zone(
@@ -167,7 +167,7 @@ final class ZoneLifecycle {
     }
 
     private void tryStart() {
-        MemoryAdmission.Shortage shortage = shared.admission().findShortage(key);
+        ZoneAdmission.Shortage shortage = shared.admission().findShortage(key);
         lacksMemory = shortage != null;
         if (shortage != null) {
             shared.admission().endLoading(key);

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.coordinator;
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QuerySpec;
@@ -39,12 +40,11 @@ final class ZoneQueries {
     private static final long ADMITTED_MEMORY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
 
     private final Zone zone;
-    private final ZoneMemory.Account memory;
+    private final ZoneAccount memory;
     private final Executor executor;
     private final NodeRuntime runtime;
     private final AnswerHistory history;
     private final QueryBudget budget;
-    private final DetailBudget details;
     /** In the order in which they get their turn at openings. */
     private final SequencedMap<BoundedSender<ZoneFrames>, GatewayQueries> gateways = new LinkedHashMap<>();
 
@@ -64,13 +64,12 @@ final class ZoneQueries {
     private boolean areExplanationsQueued;
 
     /** {@code executor} queues a task behind the zone's other tasks. */
-    ZoneQueries(Zone zone, ZoneMemory.Account memory, Executor executor, NodeRuntime runtime) {
+    ZoneQueries(Zone zone, ZoneAccount memory, Executor executor, NodeRuntime runtime) {
         this.zone = zone;
         this.executor = executor;
         this.runtime = runtime;
         this.memory = memory;
-        details = memory.details;
-        history = new AnswerHistory(zone::closeQuery, runtime::getMonotonicNs, details);
+        history = new AnswerHistory(zone::closeQuery, runtime::getMonotonicNs, memory);
         budget = new QueryBudget(zone::estimateExtraCores, memory);
         header = ZoneFrame.newBuilder()
                 .setZoneInstance(runtime.getRandom().nextLong(1, Long.MAX_VALUE))
@@ -150,7 +149,7 @@ final class ZoneQueries {
      * Call it at each tick of a zone without a cut that does not fit in memory. Refuses its clients once the shortage has lasted
      * for the timeout, except for shadows.
      */
-    void onMemoryShortage(MemoryAdmission.Shortage shortage) {
+    void onMemoryShortage(ZoneAdmission.Shortage shortage) {
         if (!hasClients()) {
             return;
         }
@@ -299,7 +298,7 @@ final class ZoneQueries {
 
     /** Must follow each step of the zone that encodes deltas, before they are sent. */
     private void finishEncoding() {
-        if (details.releaseCharges()) {
+        if (memory.releaseDeltas()) {
             gateways.values().forEach(queries -> queries.closeDroppedQueries(header));
             history.closeDroppedQueries();
         }

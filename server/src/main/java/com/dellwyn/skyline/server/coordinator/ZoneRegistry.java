@@ -54,11 +54,7 @@ final class ZoneRegistry {
 
     ZoneRegistry(ZoneServices services, PartitionLinks links) {
         this.services = services;
-        shared = new ZoneLifecycle.Shared(services, links, new MemoryAdmission(services), new AtomicInteger());
-    }
-
-    long getUsedBytes() {
-        return shared.admission().getUsedBytes();
+        shared = new ZoneLifecycle.Shared(services, links, new ZoneAdmission(services), new AtomicInteger());
     }
 
     /** Returns the zone, which stays until it is released. */
@@ -141,8 +137,8 @@ final class ZoneRegistry {
 
     /** Returns whether a zone that is in use needs the memory of the idle ones. */
     private boolean isShortOfMemory(ClusterView view) {
-        boolean isFull = shared.admission().isFull();
-        return shared.admission().isOverfull()
+        boolean isFull = services.ledger().isFull();
+        return services.ledger().computeLoadableBytes() < 0
                 || entries.values().stream().anyMatch(entry -> {
                     boolean isAwaited = entry.actor.getState() != ZoneState.LIVE
                             && (entry.userCount > 0

@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -14,7 +14,6 @@ import java.util.function.Supplier;
  * @param zonePool runs the zones that clients wait for
  * @param loadingPool runs the zones that load from the partitions, or prepare a planned move
  * @param coldStartPool runs the serial steps of the loads that clients wait for while the node has no live zone
- * @param partitionBytes returns the heap that the node needs for everything but zones
  */
 public record ZoneServices(
         int nodeId,
@@ -24,5 +23,5 @@ public record ZoneServices(
         Executor zonePool,
         Executor loadingPool,
         Executor coldStartPool,
-        LongSupplier partitionBytes,
+        HeapLedger ledger,
         MeterRegistry meters) {}

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.gateway.limit.PageReadQueue;
 import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
 import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
+import com.dellwyn.skyline.server.memory.BytePool;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
@@ -105,12 +106,12 @@ public final class GatewayRole implements AutoCloseable {
             RequestBudget budget = new RequestBudget(
                     limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops, runtime::getMonotonicNs);
             registry.gauge("skyline.gateway.body.bytes", budget, RequestBudget::getHeldByteCount);
-            ResponseBudget responses =
-                    new ResponseBudget(RESPONSE_LIMIT_FACTOR * limits.maxUnsentBytes(), runtime::getMonotonicNs);
-            registry.gauge("skyline.gateway.response.bytes", responses, ResponseBudget::getHeldByteCount);
-            PartialCommandBudget partialCommands = new PartialCommandBudget(limits.maxUnsentBytes());
-            registry.gauge(
-                    "skyline.gateway.partial.command.bytes", partialCommands, PartialCommandBudget::getHeldByteCount);
+            ResponseBudget responses = new ResponseBudget(
+                    new BytePool(RESPONSE_LIMIT_FACTOR * limits.maxUnsentBytes()), runtime::getMonotonicNs);
+            registry.gauge("skyline.gateway.response.bytes", responses.pool(), BytePool::getHeldBytes);
+            PartialCommandBudget partialCommands =
+                    new PartialCommandBudget(limits.maxUnsentBytes(), runtime::getMonotonicNs);
+            registry.gauge("skyline.gateway.partial.command.bytes", partialCommands.pool, BytePool::getHeldBytes);
             PageReadQueue pageReads = new PageReadQueue(runtime, eventLoops, registry);
             ApiMetrics metrics = new ApiMetrics(registry, new UpdateTimer(runtime, registry, queries::trackDelivery));
             builder.decorator(metrics::serveTimed);

@@ -1,13 +1,13 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.server.memory.BytePool;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -21,19 +21,12 @@ final class PartialCommandBudget {
     /** Holds a few WebSocket messages of the largest size. */
     private static final int MIN_LIMIT_BYTES = 4 << 20;
 
-    private final long maxByteCount;
+    final BytePool pool;
+    private final LongSupplier nanoClock;
 
-    /** The accounts that hold bytes, in the order in which their commands began. */
-    private final SequencedSet<Account> accounts = new LinkedHashSet<>();
-
-    private long heldByteCount;
-
-    PartialCommandBudget(long maxByteCount) {
-        this.maxByteCount = Math.max(MIN_LIMIT_BYTES, maxByteCount);
-    }
-
-    synchronized long getHeldByteCount() {
-        return heldByteCount;
+    PartialCommandBudget(long maxByteCount, LongSupplier nanoClock) {
+        pool = new BytePool(Math.max(MIN_LIMIT_BYTES, maxByteCount));
+        this.nanoClock = nanoClock;
     }
 
     /**
@@ -43,27 +36,28 @@ final class PartialCommandBudget {
     HttpService meterCommands(HttpService service, Function<Account, UnaryOperator<HttpData>> scanners) {
         return service.decorate((delegate, context, request) -> {
             Account account = new Account(context, request);
-            var _ = context.log().whenComplete().thenRun(account::close);
+            var _ = context.log().whenComplete().thenRun(account.bytes::close);
             HttpRequest metered = request.mapData(scanners.apply(account));
             context.updateRequest(metered);
             return delegate.serve(context, metered);
         });
     }
 
-    /** The share of one stream. */
+    /** The share of one stream. Confined to its event loop. */
     final class Account {
-        private final ServiceRequestContext context;
-        private final HttpRequest request;
-        private long byteCount;
-        private boolean isClosed;
+        private final BytePool.Account bytes;
 
-        // Confined to the event loop. They describe the current chunk.
+        // They describe the current chunk.
         private boolean hasEndedCommand;
         private int fragmentCount;
 
         private Account(ServiceRequestContext context, HttpRequest request) {
-            this.context = context;
-            this.request = request;
+            bytes = pool.openAccount(() -> {
+                Status status = Status.RESOURCE_EXHAUSTED.withDescription(
+                        "the gateway's incomplete watch commands exceed %d bytes, and this stream has the oldest"
+                                .formatted(pool.getLimitBytes()));
+                context.eventLoop().execute(() -> request.abort(status.asRuntimeException()));
+            });
         }
 
         void onFragmentEnd() {
@@ -77,46 +71,19 @@ final class PartialCommandBudget {
 
         /** A chunk that ends within a command is retained whole. */
         void onChunkEnd(int chunkByteCount, boolean isWithinCommand) {
-            synchronized (PartialCommandBudget.this) {
-                if (hasEndedCommand || !isWithinCommand) {
-                    releaseBytes();
+            if (bytes.getBytes() > 0 && (hasEndedCommand || !isWithinCommand)) {
+                bytes.clearDeadline();
+                bytes.releaseBytes();
+            }
+            if (isWithinCommand) {
+                if (bytes.getBytes() == 0) {
+                    bytes.setDeadline(nanoClock.getAsLong());
                 }
-                if (isWithinCommand && !isClosed) {
-                    addBytes(chunkByteCount + (fragmentCount + 1L) * PART_OVERHEAD_BYTES);
-                }
+                bytes.addBytes(chunkByteCount + (fragmentCount + 1L) * PART_OVERHEAD_BYTES);
+                pool.evictStalled(nanoClock.getAsLong());
             }
             hasEndedCommand = false;
             fragmentCount = 0;
-        }
-
-        private void addBytes(long addedByteCount) {
-            byteCount += addedByteCount;
-            heldByteCount += addedByteCount;
-            accounts.add(this);
-            while (heldByteCount > maxByteCount) {
-                accounts.getFirst().abortStream();
-            }
-        }
-
-        private void releaseBytes() {
-            heldByteCount -= byteCount;
-            byteCount = 0;
-            accounts.remove(this);
-        }
-
-        private void close() {
-            synchronized (PartialCommandBudget.this) {
-                isClosed = true;
-                releaseBytes();
-            }
-        }
-
-        private void abortStream() {
-            close();
-            Status status = Status.RESOURCE_EXHAUSTED.withDescription(
-                    "the gateway's incomplete watch commands exceed %d bytes, and this stream has the oldest"
-                            .formatted(maxByteCount));
-            context.eventLoop().execute(() -> request.abort(status.asRuntimeException()));
         }
     }
 }

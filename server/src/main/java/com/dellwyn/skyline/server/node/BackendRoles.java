@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.control.RejoinRecorder;
 import com.dellwyn.skyline.server.control.ViewStore;
 import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
 import com.dellwyn.skyline.server.coordinator.ZoneServices;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.partition.PartitionRole;
 import com.dellwyn.skyline.server.partition.handoff.RowLifetimes;
@@ -22,7 +23,6 @@ import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.StateMachine;
 import com.dellwyn.skyline.server.replication.raft.RaftHost;
-import com.dellwyn.skyline.server.runtime.HeapLimits;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.LivenessService;
 import com.dellwyn.skyline.server.transport.PeerChannels;
@@ -67,8 +67,9 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         int nodeId = config.getNodeId();
         int poolThreadCount = config.hasEngineRole() ? Math.min(runtime.getCoreCount(), MAX_POOL_THREAD_COUNT) : 1;
         EnginePools pools = resources.addResource(new EnginePools(runtime, poolThreadCount));
-        candidateRole = resources.addResource(new CandidateRole(
-                runtime, pools.getPartitionPool(), () -> countReplicaBytes() + countZoneBytes(), registry));
+        HeapLedger ledger =
+                new HeapLedger(runtime.getMaxHeapBytes(), this::countReplicaBytes, runtime.createHeapProbe());
+        candidateRole = resources.addResource(new CandidateRole(runtime, pools.getPartitionPool(), ledger, registry));
         raftHost = new RaftHost(
                 nodeId,
                 config.getDataDirectory(),
@@ -108,7 +109,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
                     pools.getZonePool(),
                     pools.getLoadingPool(),
                     pools.getColdStartPool(),
-                    () -> countReplicaBytes() + candidateRole.getUsedBytes(),
+                    ledger,
                     registry)));
             services.addAll(coordinatorRole.getServices());
         } else {
@@ -225,12 +226,8 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
 
     /** Includes the base of the node and its warm-up. */
     private long countReplicaBytes() {
-        return HeapLimits.computeBaseBytes(environment.runtime().getMaxHeapBytes())
+        return HeapLedger.computeBaseBytes(environment.runtime().getMaxHeapBytes())
                 + WarmupSchedule.getUsedBytes()
                 + partitionRole.getReservedByteCount();
-    }
-
-    private long countZoneBytes() {
-        return coordinatorRole == null ? 0 : coordinatorRole.getUsedBytes();
     }
 }

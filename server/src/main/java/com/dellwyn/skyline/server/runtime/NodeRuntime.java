@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.runtime;
 
+import com.dellwyn.skyline.server.memory.HeapProbe;
 import io.grpc.Deadline;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,18 +49,8 @@ public interface NodeRuntime {
         return Runtime.getRuntime().maxMemory();
     }
 
-    default HeapGenerations getHeapGenerations() {
-        return HeapGenerations.UNBOUNDED;
-    }
-
-    /** Returns how many collections have compacted the whole heap. */
-    default long getFullCollectionCount() {
-        return 0;
-    }
-
-    /** Returns the heap usage after the last of those collections. */
-    default long getSurvivingHeapBytes() {
-        return 0;
+    default HeapProbe createHeapProbe() {
+        return HeapProbe.NONE;
     }
 
     /** Returns the schedule of the node's cluster, which changes as the cluster grows. */

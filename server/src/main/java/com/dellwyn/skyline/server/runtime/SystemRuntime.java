@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.runtime;
 
+import com.dellwyn.skyline.server.memory.HeapProbe;
+import com.dellwyn.skyline.server.memory.JvmHeapProbe;
 import com.google.common.base.Suppliers;
 import io.grpc.Deadline;
 import java.lang.management.ManagementFactory;
@@ -78,18 +80,8 @@ public final class SystemRuntime implements NodeRuntime {
     }
 
     @Override
-    public HeapGenerations getHeapGenerations() {
-        return HeapGenerations.readGenerations();
-    }
-
-    @Override
-    public long getFullCollectionCount() {
-        return FullCollections.getCount();
-    }
-
-    @Override
-    public long getSurvivingHeapBytes() {
-        return FullCollections.getSurvivingBytes();
+    public HeapProbe createHeapProbe() {
+        return new JvmHeapProbe(this::getMonotonicNs);
     }
 
     @Override

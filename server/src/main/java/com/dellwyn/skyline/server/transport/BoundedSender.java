@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.transport;
 
+import com.dellwyn.skyline.server.memory.BytePool;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
@@ -10,33 +11,40 @@ import io.grpc.stub.StreamObserver;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The thread-safe sending side of a server stream, which it ends when the peer leaves too many bytes unread. */
 public final class BoundedSender<T extends MessageLite> {
     private static final Tick COALESCING_TICK = Tick.ofMillis(2.5, 0);
     private static final int MAX_COALESCED_MESSAGE_BYTES = 64 << 10;
 
+    /** Stalled peers cannot take this much from a stream, so its ordinary messages still pass. */
+    private static final long MIN_STREAM_BYTES = 1 << 20;
+
     private final Queue<T> heldMessages = new ArrayDeque<>();
     private final ServerCallStreamObserver<T> observer;
-    private final BacklogBudget budget;
+    private final BytePool pool;
 
     /** The bytes that gRPC may still hold. It frees them when the peer reads or disconnects, not when the stream is closed. */
-    private final AtomicLong chargedBytes = new AtomicLong();
+    private final BytePool.Account account;
 
     /** The bytes written since the stream was last ready. gRPC does not report how many of them are still queued. */
     private long backlogBytes;
 
     private volatile boolean isClosed;
-    private volatile boolean hasCallEnded;
 
     /** Must be called in the service method that received {@code observer}. */
-    public BoundedSender(StreamObserver<T> observer, BacklogBudget budget) {
+    public BoundedSender(StreamObserver<T> observer, BytePool pool) {
         this.observer = (ServerCallStreamObserver<T>) observer;
-        this.budget = budget;
+        this.pool = pool;
+        account = pool.openAccount();
         this.observer.setOnCancelHandler(this::onCallEnded);
         this.observer.setOnCloseHandler(this::onCallEnded);
         this.observer.setOnReadyHandler(this::releaseChargeIfSent);
+    }
+
+    /** Creates the pool for all senders of one service. The JVM's limit for direct memory equals {@code heapBytes}. */
+    public static BytePool createPool(long heapBytes) {
+        return new BytePool(heapBytes / 4);
     }
 
     /** Runs {@code handler} after this side has ended the call. Must be called in the service method. */
@@ -87,15 +95,14 @@ public final class BoundedSender<T extends MessageLite> {
 
     private void writeMessage(T message) {
         backlogBytes = observer.isReady() ? 0 : backlogBytes + message.getSerializedSize();
-        long maxBacklogBytes = budget.getStreamLimit(chargedBytes.get());
+        long maxBacklogBytes = Math.max(MIN_STREAM_BYTES, (pool.getLimitBytes() - account.getOtherBytes()) / 2);
         if (backlogBytes > maxBacklogBytes) {
             close(Status.RESOURCE_EXHAUSTED.withDescription("the receiver has not caught up during " + backlogBytes
                     + " bytes, and the limit is " + maxBacklogBytes));
         } else if (!isClosed) {
             observer.onNext(message);
             if (!observer.isReady()) {
-                budget.addBytes(message.getSerializedSize());
-                chargedBytes.addAndGet(message.getSerializedSize());
+                account.addBytes(message.getSerializedSize());
                 releaseChargeIfSent();
             }
         }
@@ -103,13 +110,12 @@ public final class BoundedSender<T extends MessageLite> {
 
     private void onCallEnded() {
         isClosed = true;
-        hasCallEnded = true;
-        releaseChargeIfSent();
+        account.close();
     }
 
     private void releaseChargeIfSent() {
-        if (hasCallEnded || observer.isReady()) {
-            budget.addBytes(-chargedBytes.getAndSet(0));
+        if (observer.isReady()) {
+            account.releaseBytes();
         }
     }
 

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.SharedChanges;
 import com.dellwyn.skyline.server.fuzz.Fuzz;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryDelta;
@@ -57,7 +58,7 @@ final class AnswerHistoryTest {
         history = new AnswerHistory(
                 query -> assertThat(evaluated.remove(query)).isNotNull(),
                 () -> nowNs,
-                new ZoneMemory(Long.MAX_VALUE).openAccount().details);
+                new HeapLedger(Long.MAX_VALUE).openZoneAccount());
         history.addCut(new long[] {sequence});
     }
 

@@ -8,12 +8,12 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
-import com.dellwyn.skyline.server.transport.BacklogBudget;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.dellwyn.skyline.server.transport.WindowedCall;
 import java.nio.charset.StandardCharsets;
@@ -31,7 +31,8 @@ final class DetailBudgetTest {
 
     private final Zone zone = ZoneQueriesTest.createZone();
     private final WindowedCall<ZoneFrames> call = new WindowedCall<>();
-    private final BoundedSender<ZoneFrames> sender = new BoundedSender<>(call, new BacklogBudget(Long.MAX_VALUE));
+    private final BoundedSender<ZoneFrames> sender =
+            new BoundedSender<>(call, BoundedSender.createPool(Long.MAX_VALUE));
 
     /** By query key and truck id, the time of the fixes that a gateway would hold. It equals the cut that set it. */
     private final Map<Long, Map<String, Long>> answers = new HashMap<>();
@@ -87,7 +88,7 @@ final class DetailBudgetTest {
     private ZoneQueries createQueries(long heapBytes) {
         call.extendWindow(Integer.MAX_VALUE);
         ZoneQueries queries =
-                new ZoneQueries(zone, new ZoneMemory(heapBytes).openAccount(), _ -> {}, SystemRuntime.INSTANCE);
+                new ZoneQueries(zone, new HeapLedger(heapBytes).openZoneAccount(), _ -> {}, SystemRuntime.INSTANCE);
         ZoneLogEntry entry = createEntry(1);
         zone.applyEntry(entry);
         queries.publishCut(entry.cut());

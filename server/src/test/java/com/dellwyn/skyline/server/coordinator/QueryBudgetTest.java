@@ -3,10 +3,10 @@ package com.dellwyn.skyline.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
-import com.dellwyn.skyline.server.transport.BacklogBudget;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.dellwyn.skyline.server.transport.WindowedCall;
 import org.junit.jupiter.api.Test;
@@ -19,7 +19,7 @@ class QueryBudgetTest {
     private final QueryBudget budget = new QueryBudget(
             parameters -> QueryBudget.MAX_EXTRA_CORES
                     * (parameters.equals(ORDINARY) ? 0 : parameters.equals(COSTLY) ? 0.4 : 2),
-            new ZoneMemory(Long.MAX_VALUE).openAccount());
+            new HeapLedger(Long.MAX_VALUE).openZoneAccount());
     private final ServedQuery first = createQuery();
     private final ServedQuery second = createQuery();
 
@@ -50,9 +50,10 @@ class QueryBudgetTest {
     void relocationOfAnAdmittedQueryIsNotRefusedPastTheLimit() {
         budget.chargeQuery(first, OVERSIZED);
         var call = new WindowedCall<ZoneFrames>();
-        var history = new AnswerHistory(_ -> {}, () -> 0, new ZoneMemory(Long.MAX_VALUE).openAccount().details);
+        var history = new AnswerHistory(_ -> {}, () -> 0, new HeapLedger(Long.MAX_VALUE).openZoneAccount());
         history.addCut(new long[] {0});
-        var queries = new GatewayQueries(history, budget, new BoundedSender<>(call, new BacklogBudget(Long.MAX_VALUE)));
+        var queries = new GatewayQueries(
+                history, budget, new BoundedSender<>(call, BoundedSender.createPool(Long.MAX_VALUE)));
         OpenQuery.Builder command =
                 OpenQuery.newBuilder().setSpec(QuerySpec.newBuilder().setThreshold(1e-6));
         queries.addCommand(command.setQueryKey(1).build());
@@ -71,9 +72,6 @@ class QueryBudgetTest {
 
     private static ServedQuery createQuery() {
         return new ServedQuery(
-                QuerySpec.getDefaultInstance(),
-                new DeltaLog(),
-                new ZoneMemory(Long.MAX_VALUE).openAccount().details,
-                0);
+                QuerySpec.getDefaultInstance(), new DeltaLog(), new HeapLedger(Long.MAX_VALUE).openZoneAccount(), 0);
     }
 }

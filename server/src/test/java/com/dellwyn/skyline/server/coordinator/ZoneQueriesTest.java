@@ -20,6 +20,8 @@ import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.memory.HeapLedger;
+import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryDelta;
@@ -27,7 +29,6 @@ import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ResumePoint;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
-import com.dellwyn.skyline.server.transport.BacklogBudget;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.dellwyn.skyline.server.transport.WindowedCall;
 import java.nio.charset.StandardCharsets;
@@ -47,11 +48,12 @@ class ZoneQueriesTest {
 
     private final Zone zone = createZone();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private final ZoneMemory.Account memory = new ZoneMemory(1 << 30).openAccount();
+    private final ZoneAccount memory = new HeapLedger(1 << 30).openZoneAccount();
     private final ZoneQueries queries = new ZoneQueries(zone, memory, tasks::add, SystemRuntime.INSTANCE);
 
     private final WindowedCall<ZoneFrames> call = new WindowedCall<>();
-    private final BoundedSender<ZoneFrames> sender = new BoundedSender<>(call, new BacklogBudget(Long.MAX_VALUE));
+    private final BoundedSender<ZoneFrames> sender =
+            new BoundedSender<>(call, BoundedSender.createPool(Long.MAX_VALUE));
     private final QuerySpec.Builder spec =
             QuerySpec.newBuilder().setLatE7(400_000_000).setLonE7(-980_000_000).setThreshold(0.5);
 
@@ -158,7 +160,7 @@ class ZoneQueriesTest {
     @ParameterizedTest
     @CsvSource({"4096, this zone grows, 0", "4200, this zone is the largest, 10000"})
     void snapshotCountsAgainstTheHeapBeforeTheFirstCut(long heapKb, String expectedMessage, int decodedCount) {
-        Zone loading = createZone(new ZoneMemory(heapKb << 10).openAccount(), 2);
+        Zone loading = createZone(new HeapLedger(heapKb << 10).openZoneAccount(), 2);
         SlotChanges changes = new SlotChanges();
         for (int slot = 0; slot < 10_000; slot++) {
             byte[] record = TruckRecord.allocate(

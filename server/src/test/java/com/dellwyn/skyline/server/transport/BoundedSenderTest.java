@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.dellwyn.skyline.server.memory.BytePool;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.google.protobuf.StringValue;
 import java.util.List;
@@ -14,7 +15,7 @@ class BoundedSenderTest {
     private static final int HEAP_MB = 1024;
     private static final StringValue MEGABYTE = StringValue.of("x".repeat((1 << 20) - 4));
 
-    private final BacklogBudget budget = new BacklogBudget((long) HEAP_MB << 20);
+    private final BytePool budget = BoundedSender.createPool((long) HEAP_MB << 20);
 
     @Test
     void stalledPeersShareOneLimitAndLeaveRoomForAReadingPeer() {
@@ -58,7 +59,7 @@ class BoundedSenderTest {
     void heldAndImmediateMessagesKeepTheirOrder() {
         WindowedCall<StringValue> call = new WindowedCall<>();
         call.extendWindow(Integer.MAX_VALUE);
-        BoundedSender<StringValue> sender = new BoundedSender<>(call, new BacklogBudget(0));
+        BoundedSender<StringValue> sender = new BoundedSender<>(call, BoundedSender.createPool(0));
         List<StringValue> expected = Stream.of("small", "large".repeat(100_000), "held", "immediate", "last")
                 .map(StringValue::of)
                 .toList();

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.memory.BytePool;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -73,7 +74,7 @@ public final class QueryService implements AutoCloseable {
                 new SelectorQuota(loads, runtime::getMonotonicNs, maxUnsentBytes / 2),
                 new StreamBudget(maxUnsentBytes, runtime.getMonotonicNs()),
                 maxQueriesPerStream);
-        registry.gauge("skyline.gateway.unsent.bytes", services.streamBudget(), StreamBudget::getHeldByteCount);
+        registry.gauge("skyline.gateway.unsent.bytes", services.streamBudget().pool, BytePool::getHeldBytes);
         this.explainer = new Explainer(fleet, services);
         eventLoops.forEach(
                 eventLoop -> loops.put(eventLoop, new WatchLoop(eventLoop, services, new DeliveryMeter(registry))));

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.server.memory.BytePool;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
@@ -48,7 +49,7 @@ final class StreamBudget {
     }
 
     private final long limitBytes;
-    private final AtomicLong heldByteCount = new AtomicLong();
+    final BytePool pool;
     private final ConcurrentMap<Object, Long> byteCountsByConnection = new ConcurrentHashMap<>();
 
     /** When the answers with details that streams without credit have requested so far are paid for. */
@@ -57,18 +58,15 @@ final class StreamBudget {
     StreamBudget(long limitBytes, long nowNs) {
         unprovenDetailsEndNs = new AtomicLong(nowNs);
         this.limitBytes = limitBytes;
-    }
-
-    long getHeldByteCount() {
-        return heldByteCount.get();
+        pool = new BytePool(limitBytes);
     }
 
     /** The share of one stream. Confined to its event loop. */
     final class Account {
+        private final BytePool.Account charge = pool.openAccount();
         private final Object connectionKey;
         private long pendingByteCount;
         private long unsentByteCount;
-        private long chargedByteCount;
         private long writtenByteCount;
 
         /** The packed size of the writes that have left the machine. */
@@ -80,7 +78,6 @@ final class StreamBudget {
         private long lastDrainedNs;
         private long progressByteCount;
         private long lastProgressNs;
-        private boolean isClosed;
 
         /** For a stream with a connection of its own. */
         Account(long nowNs) {
@@ -115,8 +112,8 @@ final class StreamBudget {
 
         /** Returns the share for good. A write can close its own stream, and report its bytes afterwards. */
         void close() {
-            isClosed = true;
-            updateCharge();
+            setCharge(0);
+            charge.close();
         }
 
         /** Must be called after each write. */
@@ -145,7 +142,7 @@ final class StreamBudget {
 
         /** Returns whether {@link #tryStartOpening} would succeed. */
         boolean mayStartOpening(boolean hasDetails, long nowNs) {
-            long totalByteCount = heldByteCount.get();
+            long totalByteCount = pool.getHeldBytes();
             if (hasDetails
                     && openingCredit == 0
                     && unprovenDetailsEndNs.get() - nowNs
@@ -159,7 +156,7 @@ final class StreamBudget {
                 return false;
             }
             return openingCredit > 0
-                    || (chargedByteCount < INITIAL_WINDOW_BYTES
+                    || (charge.getBytes() < INITIAL_WINDOW_BYTES
                             && nowNs - lastOpeningNs >= CREDIT_INTERVAL_NS
                             && (readByteCount > 0 || admitsUnprovenStream(hasDetails, totalByteCount)));
         }
@@ -179,10 +176,10 @@ final class StreamBudget {
 
         Verdict judgeStream(long nowNs) {
             long stallNs = nowNs - lastDrainedNs;
-            if (stallNs < MAX_READ_NS && heldByteCount.get() - chargedByteCount <= limitBytes * DETAILS_LIMIT_FACTOR) {
+            if (stallNs < MAX_READ_NS && charge.getOtherBytes() <= limitBytes * DETAILS_LIMIT_FACTOR) {
                 stallNs = Math.min(stallNs, nowNs - lastProgressNs);
             }
-            if (stallNs < SUSPENSION_DELAY_NS || heldByteCount.get() <= limitBytes) {
+            if (stallNs < SUSPENSION_DELAY_NS || !pool.isExceeded()) {
                 return Verdict.KEEP;
             }
             int minResetBytes = stallNs >= 2 * RESET_DELAY_NS ? GRANULE_BYTES : MIN_RESET_BYTES;
@@ -198,14 +195,15 @@ final class StreamBudget {
         }
 
         private void updateCharge() {
-            long byteCount = isClosed ? 0 : (pendingByteCount + unsentByteCount) / GRANULE_BYTES * GRANULE_BYTES;
-            if (byteCount != chargedByteCount) {
-                heldByteCount.addAndGet(byteCount - chargedByteCount);
+            setCharge((pendingByteCount + unsentByteCount) / GRANULE_BYTES * GRANULE_BYTES);
+        }
+
+        private void setCharge(long byteCount) {
+            long addedBytes = byteCount - charge.getBytes();
+            if (addedBytes != 0 && !charge.isClosed()) {
+                charge.addBytes(addedBytes);
                 byteCountsByConnection.merge(
-                        connectionKey,
-                        byteCount - chargedByteCount,
-                        (sum, change) -> sum + change == 0 ? null : sum + change);
-                chargedByteCount = byteCount;
+                        connectionKey, addedBytes, (sum, change) -> sum + change == 0 ? null : sum + change);
             }
         }
     }

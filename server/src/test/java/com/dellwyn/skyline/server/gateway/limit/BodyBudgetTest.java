@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.gateway.limit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.server.memory.BytePool;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ class BodyBudgetTest {
             }
             nowNs += TimeUnit.MILLISECONDS.toNanos(100);
             uploads.forEach(upload ->
-                    upload.addBytes(upload == uploads.getFirst() ? 1 : BodyBudget.MIN_BYTES_PER_SECOND / 10, -1));
+                    upload.addBytes(upload == uploads.getFirst() ? 1 : BytePool.MIN_BYTES_PER_SECOND / 10, -1));
         }
         assertThat(abortCodes).isEmpty();
 
@@ -47,7 +48,7 @@ class BodyBudgetTest {
         }
         assertThatThrownBy(() -> startUpload(1)).hasMessageContaining("requests in progress exceed");
 
-        nowNs += BodyBudget.STALL_TIMEOUT_NS;
+        nowNs += BytePool.STALL_TIMEOUT_NS;
         startUpload(MAX_REQUEST_BYTES);
 
         assertThat(abortCodes).hasSize(1);

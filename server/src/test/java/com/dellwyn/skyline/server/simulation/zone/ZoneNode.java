@@ -5,6 +5,8 @@ import com.dellwyn.skyline.server.candidate.CandidateRole;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
 import com.dellwyn.skyline.server.coordinator.ZoneServices;
+import com.dellwyn.skyline.server.memory.HeapLedger;
+import com.dellwyn.skyline.server.memory.HeapProbe;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.google.common.collect.Streams;
@@ -49,7 +51,7 @@ final class ZoneNode {
                 process::startVirtualThread,
                 process::startVirtualThread,
                 process::startVirtualThread,
-                () -> partitionBytes,
+                new HeapLedger(process.getMaxHeapBytes(), () -> partitionBytes, HeapProbe.NONE),
                 meters));
         BacklogReporter reporter = new BacklogReporter(
                 process, views, _ -> hasUnreachablePeer, coordinator::measureBacklogs, candidates::measureBacklogs);

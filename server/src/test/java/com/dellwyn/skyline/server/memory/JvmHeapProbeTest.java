@@ -1,24 +1,24 @@
-package com.dellwyn.skyline.server.runtime;
+package com.dellwyn.skyline.server.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.ref.Reference;
 import org.junit.jupiter.api.Test;
 
-final class HeapCorrectionTest {
+final class JvmHeapProbeTest {
     @Test
     void fullCollectionRevealsUncountedBytes() {
-        HeapCorrection correction = new HeapCorrection(SystemRuntime.INSTANCE);
+        HeapProbe probe = new JvmHeapProbe(System::nanoTime);
         byte[] uncounted = new byte[32 << 20];
         try {
             System.gc();
-            assertThat(correction.computeUncountedBytes(0)).isGreaterThan(uncounted.length);
+            assertThat(probe.computeUncountedBytes(0)).isGreaterThan(uncounted.length);
         } finally {
             Reference.reachabilityFence(uncounted);
         }
 
         System.gc();
-        assertThat(correction.computeUncountedBytes(Runtime.getRuntime().maxMemory()))
+        assertThat(probe.computeUncountedBytes(Runtime.getRuntime().maxMemory()))
                 .isZero();
     }
 }

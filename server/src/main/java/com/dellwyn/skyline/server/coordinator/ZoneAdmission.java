@@ -1,8 +1,9 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.memory.HeapLedger;
+import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.proto.ZoneKey;
-import com.dellwyn.skyline.server.runtime.HeapCorrection;
 import com.google.common.util.concurrent.RateLimiter;
 import java.util.HashSet;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * Decides which zones fit in a coordinator's heap. A zone that does not fit waits, and soon refuses its queries.
  * Running out of memory would end the node's replicas too. Thread-safe.
  */
-final class MemoryAdmission {
+final class ZoneAdmission {
     /** A loading zone holds snapshots, about 2 MB for a partition of 50,000 trucks, in several copies. */
     private static final long HEAP_BYTES_PER_LOADING_SNAPSHOT = 12 << 20;
 
@@ -29,7 +30,7 @@ final class MemoryAdmission {
     /** A zone keeps the slots of the trucks that its filters hide later, at about 1 KB each. */
     private static final long HEAP_BYTES_PER_FIRST_WAVE_TRUCK = 10 << 10;
 
-    private static final Logger LOG = LoggerFactory.getLogger(MemoryAdmission.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ZoneAdmission.class);
 
     /** The free memory varies, and each attempt costs every partition a snapshot. The backoff doubles with each. */
     private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -55,7 +56,7 @@ final class MemoryAdmission {
     private final ZoneServices services;
     private final long heapBytes;
 
-    private final ZoneMemory memory;
+    private final HeapLedger memory;
     private final Map<ZoneKey, Restart> restarts = new ConcurrentHashMap<>();
     private final Set<ZoneKey> loadingZones = new HashSet<>();
 
@@ -64,32 +65,15 @@ final class MemoryAdmission {
 
     private final RateLimiter warningLimiter = RateLimiter.create(0.1);
 
-    MemoryAdmission(ZoneServices services) {
+    ZoneAdmission(ZoneServices services) {
         this.services = services;
         heapBytes = services.runtime().getMaxHeapBytes();
-        memory = new ZoneMemory(
-                heapBytes,
-                services.partitionBytes(),
-                new HeapCorrection(services.runtime())::computeUncountedBytes,
-                services.runtime().getHeapGenerations());
-    }
-
-    boolean isFull() {
-        return !memory.hasCapacity(0);
-    }
-
-    /** Returns whether the zones have grown past what they could load. */
-    boolean isOverfull() {
-        return memory.computeLoadableBytes() < 0;
+        memory = services.ledger();
     }
 
     /** Returns whether a zone may load although no client waits for it. */
     boolean admitsIdleZone(ZoneKey zone) {
-        return !isFull() && !restarts.containsKey(zone);
-    }
-
-    long getUsedBytes() {
-        return memory.getUsedBytes();
+        return !memory.isFull() && !restarts.containsKey(zone);
     }
 
     /** Returns the size of the partitions that a zone may load without filters. */
@@ -97,11 +81,7 @@ final class MemoryAdmission {
         return heapBytes / HEAP_BYTES_PER_FIRST_WAVE_TRUCK;
     }
 
-    ZoneMemory.Account openAccount() {
-        return memory.openAccount();
-    }
-
-    void closeAccount(ZoneKey zone, ZoneMemory.Account account) {
+    void closeAccount(ZoneKey zone, ZoneAccount account) {
         if (account.getRestartBytes() > 0) {
             restarts.merge(
                     zone,
@@ -141,7 +121,7 @@ final class MemoryAdmission {
      * Returns whether {@code zone} may start to load, and if so charges {@code account} with what it is known to need, until {@link
      * #endLoading}. A zone that is not urgent waits for all that are.
      */
-    synchronized boolean tryAdmitZone(ZoneKey zone, boolean isUrgent, ZoneMemory.Account account) {
+    synchronized boolean tryAdmitZone(ZoneKey zone, boolean isUrgent, ZoneAccount account) {
         if (isUrgent) {
             urgentZones.add(zone);
         } else {
@@ -182,7 +162,7 @@ final class MemoryAdmission {
             LOG.warn(
                     "{}: the loaded zones take about {} MB of {} MB",
                     message,
-                    memory.getUsedBytes() >> 20,
+                    memory.getZoneBytes() >> 20,
                     heapBytes >> 20);
         }
     }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.memory.HeapLedger;
+import com.dellwyn.skyline.server.memory.HeapProbe;
+import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
@@ -12,7 +15,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
-final class MemoryAdmissionTest {
+final class ZoneBackoffTest {
     private static final long HEAP_BYTES = 1 << 30;
 
     @Test
@@ -21,7 +24,8 @@ final class MemoryAdmissionTest {
             SimulatedProcess process = new SimulatedProcess(simulation, 1);
             process.setMaxHeapBytes(HEAP_BYTES);
             AtomicLong partitionBytes = new AtomicLong();
-            MemoryAdmission admission = new MemoryAdmission(new ZoneServices(
+            HeapLedger ledger = new HeapLedger(HEAP_BYTES, partitionBytes::get, HeapProbe.NONE);
+            ZoneAdmission admission = new ZoneAdmission(new ZoneServices(
                     1,
                     process,
                     (_, _) -> {
@@ -31,16 +35,16 @@ final class MemoryAdmissionTest {
                     Runnable::run,
                     Runnable::run,
                     Runnable::run,
-                    partitionBytes::get,
+                    ledger,
                     new SimpleMeterRegistry()));
             ZoneKey zone = ZoneKey.getDefaultInstance();
             int attemptCount = 0;
             for (int tick = 0; tick < 600; tick++) {
-                ZoneMemory.Account account = admission.openAccount();
+                ZoneAccount account = ledger.openZoneAccount();
                 if (admission.findShortage(zone) == null && admission.tryAdmitZone(zone, false, account)) {
                     attemptCount++;
                     partitionBytes.set(HEAP_BYTES);
-                    assertThatThrownBy(account::finishTick).isInstanceOf(ZoneMemory.LimitExceededException.class);
+                    assertThatThrownBy(account::finishTick).isInstanceOf(ZoneAccount.LimitExceededException.class);
                     partitionBytes.set(0);
                 }
                 admission.closeAccount(zone, account);

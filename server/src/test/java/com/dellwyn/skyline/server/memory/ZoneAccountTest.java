@@ -1,21 +1,20 @@
-package com.dellwyn.skyline.server.coordinator;
+package com.dellwyn.skyline.server.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.engine.zone.MemoryBudget.Usage;
-import com.dellwyn.skyline.server.runtime.HeapGenerations;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ZoneMemoryTest {
+class ZoneAccountTest {
     private static final long MB = 1 << 20;
 
-    private final ZoneMemory memory = new ZoneMemory(1_000 * MB);
-    private final ZoneMemory.Account large = memory.openAccount();
-    private final ZoneMemory.Account small = memory.openAccount();
+    private final HeapLedger memory = new HeapLedger(1_000 * MB);
+    private final ZoneAccount large = memory.openZoneAccount();
+    private final ZoneAccount small = memory.openZoneAccount();
 
     @Test
     void oneZoneRefusesQueriesBeforeItKeepsOtherZonesWaiting() {
@@ -27,7 +26,7 @@ class ZoneMemoryTest {
 
         assertThat(large.findRefusal()).contains("301 MB", "300 MB");
         assertThat(small.findRefusal()).isNull();
-        assertThat(memory.hasCapacity(0)).isTrue();
+        assertThat(memory.isFull()).isFalse();
     }
 
     @Test
@@ -35,7 +34,7 @@ class ZoneMemoryTest {
         small.checkUsage(new Usage(200 * MB, 30 * MB, 0));
         large.checkUsage(new Usage(400 * MB, MB, 0));
 
-        assertThat(memory.hasCapacity(0)).isFalse();
+        assertThat(memory.isFull()).isTrue();
         assertThat(small.findRefusal()).isNotNull();
         assertThat(large.findRefusal()).isNull();
     }
@@ -43,14 +42,14 @@ class ZoneMemoryTest {
     @Test
     void zonesLeaveThePartitionsTheirMemory() {
         AtomicLong partitionBytes = new AtomicLong(200 * MB);
-        ZoneMemory shared = new ZoneMemory(1_000 * MB, partitionBytes::get);
-        ZoneMemory.Account zone = shared.openAccount();
+        HeapLedger shared = new HeapLedger(1_000 * MB, partitionBytes::get, HeapProbe.NONE);
+        ZoneAccount zone = shared.openZoneAccount();
         zone.checkUsage(new Usage(540 * MB, 0, 0));
-        assertThat(shared.hasCapacity(0)).isTrue();
+        assertThat(shared.isFull()).isFalse();
 
         partitionBytes.set(400 * MB);
 
-        assertThat(shared.hasCapacity(0)).isFalse();
+        assertThat(shared.isFull()).isTrue();
         zone.checkUsage(new Usage(490 * MB, 0, 0));
         assertThatThrownBy(() -> zone.checkUsage(new Usage(510 * MB, 0, 0)))
                 .hasMessageContaining("the partitions 400 MB");
@@ -67,7 +66,7 @@ class ZoneMemoryTest {
         assertThat(small.getRestartBytes()).isZero();
 
         large.close();
-        assertThat(memory.getUsedBytes()).isEqualTo(100 * MB);
+        assertThat(memory.getZoneBytes()).isEqualTo(100 * MB);
     }
 
     @Test
@@ -84,7 +83,7 @@ class ZoneMemoryTest {
 
     @Test
     void zonesGetNoMemoryThatThePartitionsUse() {
-        ZoneMemory.Account zone = new ZoneMemory(1_000 * MB, () -> 840 * MB).openAccount();
+        ZoneAccount zone = new HeapLedger(1_000 * MB, () -> 840 * MB, HeapProbe.NONE).openZoneAccount();
         zone.startLoading(4 * MB);
         assertThatThrownBy(() -> zone.checkUsage(new Usage(11 * MB, 0, 0))).hasMessageContaining("this zone loads");
     }
@@ -92,7 +91,7 @@ class ZoneMemoryTest {
     @Test
     void largestZoneFailsWithoutABatchIfThePartitionsGrow() {
         AtomicLong partitionBytes = new AtomicLong(400 * MB);
-        ZoneMemory.Account zone = new ZoneMemory(1_000 * MB, partitionBytes::get).openAccount();
+        ZoneAccount zone = new HeapLedger(1_000 * MB, partitionBytes::get, HeapProbe.NONE).openZoneAccount();
         zone.checkUsage(new Usage(400 * MB, 0, 0));
         partitionBytes.set(510 * MB);
         assertThatThrownBy(zone::finishTick).hasMessageContaining("this zone is the largest");
@@ -103,7 +102,7 @@ class ZoneMemoryTest {
         large.checkUsage(new Usage(600 * MB, 0, 0));
         large.reserveBytes(300 * MB);
         large.finishTick();
-        assertThat(memory.getUsedBytes()).isEqualTo(600 * MB);
+        assertThat(memory.getZoneBytes()).isEqualTo(600 * MB);
         assertThatThrownBy(() -> large.reserveBytes(400 * MB)).hasMessageContaining("this zone grows");
     }
 
@@ -115,7 +114,7 @@ class ZoneMemoryTest {
 
         small.reserveBytes(50 * MB);
 
-        assertThat(memory.getUsedBytes()).isEqualTo(650 * MB);
+        assertThat(memory.getZoneBytes()).isEqualTo(650 * MB);
     }
 
     @Test
@@ -135,15 +134,15 @@ class ZoneMemoryTest {
     @Test
     void queuedBatchesCountUntilTheyAreReleased() {
         assertThat(large.tryChargeBatch(600 * MB)).isTrue();
-        assertThat(memory.hasCapacity(0)).isFalse();
+        assertThat(memory.isFull()).isTrue();
 
         large.releaseBatches(500 * MB);
-        assertThat(memory.getUsedBytes()).isEqualTo(100 * MB);
+        assertThat(memory.getZoneBytes()).isEqualTo(100 * MB);
 
         large.close();
         large.releaseBatches(100 * MB);
         assertThat(large.tryChargeBatch(MB)).isFalse();
-        assertThat(memory.getUsedBytes()).isZero();
+        assertThat(memory.getZoneBytes()).isZero();
     }
 
     @Test
@@ -169,12 +168,14 @@ class ZoneMemoryTest {
         "650, 110, true"
     })
     void arrayMustFitInOneGeneration(long usedMb, long arrayMb, boolean fits) {
-        ZoneMemory serial = new ZoneMemory(
-                1_000 * MB,
-                () -> 110 * MB,
-                _ -> 0,
-                new HeapGenerations(690 * MB, 250 * MB, byteCount -> byteCount <= 125 * MB));
-        ZoneMemory.Account zone = serial.openAccount();
+        HeapLedger serial = new HeapLedger(1_000 * MB, () -> 110 * MB, new HeapProbe() {
+            @Override
+            public boolean canAllocateArray(long arrayBytes, long liveBytes) {
+                return JvmHeapProbe.fitsInGeneration(
+                        arrayBytes, liveBytes, 690 * MB, 250 * MB, byteCount -> byteCount <= 125 * MB);
+            }
+        });
+        ZoneAccount zone = serial.openZoneAccount();
         zone.checkUsage(new Usage(usedMb * MB, 0, 0));
 
         if (fits) {
@@ -182,15 +183,20 @@ class ZoneMemoryTest {
         } else {
             assertThatThrownBy(() -> zone.reserveArray(arrayMb * MB, 0)).hasMessageContaining("no contiguous memory");
         }
-        assertThat(serial.getUsedBytes()).isEqualTo((usedMb + (fits ? arrayMb : 0)) * MB);
+        assertThat(serial.getZoneBytes()).isEqualTo((usedMb + (fits ? arrayMb : 0)) * MB);
     }
 
     @Test
     void uncountedBytesStopOnlyLoadingZones() {
-        ZoneMemory corrected = new ZoneMemory(1_000 * MB, () -> 200 * MB, countedBytes -> 990 * MB - countedBytes);
-        ZoneMemory.Account loading = corrected.openAccount();
+        HeapLedger corrected = new HeapLedger(1_000 * MB, () -> 200 * MB, new HeapProbe() {
+            @Override
+            public long computeUncountedBytes(long countedBytes) {
+                return 990 * MB - countedBytes;
+            }
+        });
+        ZoneAccount loading = corrected.openZoneAccount();
         loading.startLoading(4 * MB);
-        corrected.openAccount().checkUsage(new Usage(300 * MB, 0, 0));
+        corrected.openZoneAccount().checkUsage(new Usage(300 * MB, 0, 0));
         assertThatThrownBy(loading::finishTick).hasMessageContaining("this zone loads");
     }
 }

@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.server.candidate;
+package com.dellwyn.skyline.server.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,19 +6,21 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-final class CandidateMemoryTest {
+final class EngineAccountTest {
     private final AtomicLong otherBytes = new AtomicLong(500);
-    private final CandidateMemory memory = new CandidateMemory(1_000, otherBytes::get, _ -> 0);
+    private final HeapLedger memory = new HeapLedger(1_000, otherBytes::get, HeapProbe.NONE);
 
     @Test
     void newLeadersReserveCertificatesOnlyWhileTheNodeHasMemory() {
-        assertThat(Stream.generate(memory::openAccount).limit(10).filter(account -> account.tryReserveBytes(50, false)))
+        assertThat(Stream.generate(memory::openEngineAccount)
+                        .limit(10)
+                        .filter(account -> account.tryReserveBytes(50, false)))
                 .hasSize(6);
     }
 
     @Test
     void secondaryPrunersYieldToZones() {
-        CandidateMemory.Account account = memory.openAccount();
+        HeapLedger.EngineAccount account = memory.openEngineAccount();
         assertThat(account.tryReserveBytes(100, true)).isTrue();
         assertThat(account.tryReserveBytes(10, true)).isFalse();
         assertThat(account.isExceededBySecondaries()).isFalse();
@@ -28,10 +30,10 @@ final class CandidateMemoryTest {
 
     @Test
     void tickThatEndsAfterItsLeadershipIsNotCounted() {
-        CandidateMemory.Account account = memory.openAccount();
+        HeapLedger.EngineAccount account = memory.openEngineAccount();
         account.setUsedBytes(100);
         account.close();
         account.setUsedBytes(100);
-        assertThat(memory.getUsedBytes()).isZero();
+        assertThat(memory.getOtherBytes()).isEqualTo(otherBytes.get());
     }
 }
