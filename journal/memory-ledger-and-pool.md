@@ -16,7 +16,7 @@ Six budgets each kept a total, a share per holder and a flag for holders that ha
 
 An account of a pool may have a deadline, past which it is stalled. A full pool evicts stalled accounts in the order of their deadlines. The limit on concurrent large uploads is a pool too, with a charge of 1.
 
-Two rules changed. A full pool now evicts only as many stalled uploads as it must, where it aborted all. Among stalled connections, the one that stalled first is reset, where it was the largest.
+Aborting only as many stalled uploads as needed failed `GrpcApiTest.stalledUploadsYieldToALargeRequest`, so all are aborted, as before. One rule changed: among stalled connections, the one that stalled first is reset, where it was the largest.
 The tests of all refusals changed only in their names and constructors.
 
 ## What was not gained

@@ -55,16 +55,26 @@ public final class BytePool {
 
     /** Evicts accounts that are past their deadlines, the earliest first. Returns whether the pool is then within its limit. */
     public synchronized boolean evictStalled(long nowNs) {
-        while (isExceeded() && !evictableAccounts.isEmpty() && nowNs - evictableAccounts.first().deadlineNs >= 0) {
+        while (isExceeded() && hasStalledAccount(nowNs)) {
             evictableAccounts.first().evict();
         }
         return !isExceeded();
+    }
+
+    public synchronized void evictAllStalled(long nowNs) {
+        while (hasStalledAccount(nowNs)) {
+            evictableAccounts.first().evict();
+        }
     }
 
     /** Evicts the largest account that has a deadline. There must be one. */
     public synchronized void evictLargest() {
         Collections.max(evictableAccounts, Comparator.comparingLong(Account::getBytes))
                 .evict();
+    }
+
+    private boolean hasStalledAccount(long nowNs) {
+        return !evictableAccounts.isEmpty() && nowNs - evictableAccounts.first().deadlineNs >= 0;
     }
 
     /** The bytes of one request, stream or connection. */

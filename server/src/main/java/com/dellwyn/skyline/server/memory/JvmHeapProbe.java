@@ -46,8 +46,9 @@ public final class JvmHeapProbe implements HeapProbe {
                 fullCollector.map(GarbageCollectorMXBean::getCollectionCount).orElse(0L);
         if (newCount != collectionCount && nowNs - lastCallNs < VALIDITY_NS) {
             var usages = fullCollector.orElseThrow().getLastGcInfo().getMemoryUsageAfterGc();
-            long survivingBytes = poolsByName.keySet().stream()
-                    .mapToLong(name -> usages.get(name).getUsed())
+            long survivingBytes = usages.entrySet().stream()
+                    .filter(entry -> poolsByName.containsKey(entry.getKey()))
+                    .mapToLong(entry -> entry.getValue().getUsed())
                     .sum();
             uncountedBytes = Math.max(0, survivingBytes - countedBytes);
             deadlineNs = nowNs + VALIDITY_NS;

@@ -81,7 +81,7 @@ final class BodyBudget {
     /** The share of one request. */
     final class Reservation {
         private final BytePool.Account body = bodyPool.openAccount(() -> abortUpload(STALLED));
-        private final BytePool.Account bulkUpload = bulkUploadPool.openAccount(() -> abortUpload(STALLED));
+        private final BytePool.Account bulkUpload = bulkUploadPool.openAccount();
         private final BytePool.Account decoded = decodedPool.openAccount();
         private final Consumer<Status> abortHandler;
         private final long startNs = nanoClock.getAsLong();
@@ -107,7 +107,6 @@ final class BodyBudget {
                     body.setDeadline(nowNs + Math.min(isFirst ? Long.MAX_VALUE : creditNs, BytePool.STALL_TIMEOUT_NS));
                     if (isBulk) {
                         bulkUpload.addBytes(1 - bulkUpload.getBytes());
-                        bulkUpload.setDeadline(body.getDeadlineNs());
                     }
                 }
                 requireCapacity(bodyPool, "the gateway's requests in progress exceed %d bytes");
@@ -169,11 +168,13 @@ final class BodyBudget {
 
         /** {@code refusal} has a {@code %d} for the limit of {@code pool}. */
         private void requireCapacity(BytePool pool, String refusal) {
-            boolean hasCapacity = !pool.isExceeded() || pool.evictStalled(nanoClock.getAsLong());
+            if (pool.isExceeded()) {
+                bodyPool.evictAllStalled(nanoClock.getAsLong());
+            }
             if (body.isClosed()) {
                 throw STALLED.asRuntimeException();
             }
-            if (!hasCapacity) {
+            if (pool.isExceeded()) {
                 release();
                 throw Status.RESOURCE_EXHAUSTED
                         .withDescription(refusal.formatted(pool.getLimitBytes()))
