@@ -58,6 +58,7 @@ public final class PartitionRole implements AutoCloseable {
     private final Map<Integer, HostedPartition> partitions = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> reportedTruckCounts = new ConcurrentHashMap<>();
     private final ScheduledExecutorService proposalExecutor;
+    private final ProposalBatcher batcher;
     private final FeedMaintenance feeds;
     private final PartitionService service;
     private final ClockMonitor clockMonitor;
@@ -96,8 +97,8 @@ public final class PartitionRole implements AutoCloseable {
                 registry,
                 runtime);
         ExportCaptures exports = new ExportCaptures(runtime, dataDirectory, host.getDisk(), runtime.getMaxHeapBytes());
-        service = new PartitionService(
-                partitions, exports, remotes, proposalExecutor, host.getExecutor(), runtime, registry);
+        batcher = new ProposalBatcher(proposalExecutor, runtime, registry);
+        service = new PartitionService(partitions, exports, remotes, batcher, host.getExecutor(), runtime);
         // On the proposals' thread, so that an epoch closes after the proposals of its last tick however late both are.
         TaskGuard.repeatWhile(
                 proposalExecutor,
@@ -201,7 +202,7 @@ public final class PartitionRole implements AutoCloseable {
         Tick tick = runtime.getTickSchedule().getEpochTick();
         long stride = tick.period().dividedBy(EpochClock.EPOCH_DURATION);
         long epoch = stride * tick.countPeriods(runtime);
-        partitions.values().forEach(hosted -> hosted.closeEpoch(epoch, epoch + stride));
+        batcher.submitClosing(() -> partitions.values().forEach(hosted -> hosted.closeEpoch(epoch, epoch + stride)));
     }
 
     private FeedFiles getFeedFiles(int partition) {

@@ -45,7 +45,6 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +52,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -76,14 +74,13 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
             Map<Integer, HostedPartition> partitions,
             ExportCaptures exports,
             RemoteLeaders remotes,
-            ScheduledExecutorService executor,
+            ProposalBatcher batcher,
             Executor groupExecutor,
-            NodeRuntime runtime,
-            MeterRegistry registry) {
+            NodeRuntime runtime) {
         this.runtime = runtime;
         this.groupExecutor = groupExecutor;
         this.partitions = partitions;
-        this.batcher = new ProposalBatcher(executor, runtime, registry);
+        this.batcher = batcher;
         this.exports = exports;
         this.remotes = remotes;
     }

@@ -61,6 +61,7 @@ final class ProposalBatcher {
     private final NodeRuntime runtime;
     private final ScheduledExecutorService executor;
     private final Pacer pacer;
+    private final DeferredClosing closings;
     private final Timer waitHistogram;
     private final Timer commitHistogram;
 
@@ -75,6 +76,7 @@ final class ProposalBatcher {
         this.executor = executor;
         this.runtime = runtime;
         pacer = new Pacer(executor, TickSchedule::proposal, this::flushQueue, runtime);
+        closings = new DeferredClosing(executor, runtime);
     }
 
     /** Queues {@code batch} until the next flush. {@code callback} must not block. */
@@ -115,6 +117,11 @@ final class ProposalBatcher {
         }
     }
 
+    /** Runs {@code closing} after the proposals that are due. For the executor's thread only. */
+    void submitClosing(Runnable closing) {
+        closings.submitClosing(closing, !waitingByTarget.isEmpty());
+    }
+
     private int flushQueue() {
         int updateCount = 0;
         for (Submission submission; (submission = queue.poll()) != null; ) {
@@ -136,7 +143,9 @@ final class ProposalBatcher {
             }
             return submissions.isEmpty();
         });
-        if (!waitingByTarget.isEmpty() && !isRecheckScheduled) {
+        if (waitingByTarget.isEmpty()) {
+            closings.onBatchesProposed();
+        } else if (!isRecheckScheduled) {
             isRecheckScheduled = true;
             TaskGuard.scheduleTask(executor, CLOCK_RECHECK_DELAY_NS, () -> {
                 isRecheckScheduled = false;
