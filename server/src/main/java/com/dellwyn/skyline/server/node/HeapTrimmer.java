@@ -29,8 +29,11 @@ final class HeapTrimmer {
     private static final Duration INTERVAL = Duration.ofMillis(500);
     private static final long MIN_GROWTH_BYTES = 128 << 20;
 
+    /** At the full load, garbage alone varies the size of the old generation by up to 280 MB. */
+    private static final long MIN_LIVE_CHANGE_BYTES = 320 << 20;
+
     /** Returned pages are slow to touch again, so the heap shrinks only after this many young collections without growth. */
-    private static final int STEADY_COLLECTION_COUNT = 30;
+    private static final int STEADY_COLLECTION_COUNT = 45;
 
     /** An idle node may be waiting for its load, which needs more memory. It shrinks after this many samples without growth. */
     private static final int IDLE_SAMPLE_COUNT = 600;
@@ -62,11 +65,11 @@ final class HeapTrimmer {
 
     private long minOldByteCount;
 
-    /** The size of the old generation at its last growth or at the last shrinking. */
-    private long peakOldByteCount;
+    /** The smallest size of the old generation since its last growth. Garbage makes its largest size a poor measure. */
+    private long steadyOldByteCount;
 
-    private long collectionCountAtPeak;
-    private int sampleCountSincePeak;
+    private long collectionCountAtGrowth;
+    private int sampleCountSinceGrowth;
 
     /** The smallest size of the heap since the last shrinking. */
     private long shrunkHeapByteCount;
@@ -114,22 +117,23 @@ final class HeapTrimmer {
 
     /** Takes one sample of the sizes of the old generation and of the heap, and of the number of young collections so far. */
     Action selectAction(long oldByteCount, long heapByteCount, long collectionCount) {
-        sampleCountSincePeak++;
-        if (oldByteCount - peakOldByteCount >= 2 * MIN_GROWTH_BYTES) {
-            recordPeak(oldByteCount, collectionCount);
-        }
+        sampleCountSinceGrowth++;
         minOldByteCount = Math.min(minOldByteCount, oldByteCount);
+        steadyOldByteCount = Math.min(steadyOldByteCount, oldByteCount);
+        if (oldByteCount - steadyOldByteCount >= MIN_LIVE_CHANGE_BYTES) {
+            recordGrowth(oldByteCount, collectionCount);
+        }
         shrunkHeapByteCount = Math.min(shrunkHeapByteCount, heapByteCount);
         if (needsExpansion(oldByteCount, heapByteCount)) {
-            recordPeak(oldByteCount, collectionCount);
+            recordGrowth(oldByteCount, collectionCount);
             shrunkOldByteCount = EXPANDED;
             minOldByteCount = oldByteCount;
             return Action.EXPAND;
         }
-        boolean isSteady = collectionCount - collectionCountAtPeak >= STEADY_COLLECTION_COUNT
-                || sampleCountSincePeak >= IDLE_SAMPLE_COUNT;
-        if (isSteady && shrunkOldByteCount - oldByteCount >= 3 * MIN_GROWTH_BYTES) {
-            recordPeak(oldByteCount, collectionCount);
+        boolean isSteady = collectionCount - collectionCountAtGrowth >= STEADY_COLLECTION_COUNT
+                || sampleCountSinceGrowth >= IDLE_SAMPLE_COUNT;
+        if (isSteady && shrunkOldByteCount - oldByteCount >= MIN_LIVE_CHANGE_BYTES) {
+            recordGrowth(oldByteCount, collectionCount);
             shrunkOldByteCount = oldByteCount;
             shrunkHeapByteCount = heapByteCount;
             minOldByteCount = oldByteCount;
@@ -149,13 +153,13 @@ final class HeapTrimmer {
             return oldByteCount > heapByteCount / 2 && maxHeapByteCount - heapByteCount >= MIN_FREE_BYTES;
         }
         return heapByteCount - shrunkHeapByteCount >= MIN_GROWTH_BYTES
-                && oldByteCount - shrunkOldByteCount >= 3 * MIN_GROWTH_BYTES;
+                && oldByteCount - shrunkOldByteCount >= MIN_LIVE_CHANGE_BYTES;
     }
 
-    private void recordPeak(long oldByteCount, long collectionCount) {
-        peakOldByteCount = oldByteCount;
-        collectionCountAtPeak = collectionCount;
-        sampleCountSincePeak = 0;
+    private void recordGrowth(long oldByteCount, long collectionCount) {
+        steadyOldByteCount = oldByteCount;
+        collectionCountAtGrowth = collectionCount;
+        sampleCountSinceGrowth = 0;
     }
 
     private void trimHeap(

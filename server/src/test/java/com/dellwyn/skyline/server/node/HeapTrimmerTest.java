@@ -18,7 +18,7 @@ class HeapTrimmerTest {
 
     private final HeapTrimmer trimmer = new HeapTrimmer(MAX_HEAP_MB << 20);
     private long collectionCount;
-    private int collectionsPerSample = 10;
+    private int collectionsPerSample = 15;
 
     @Test
     void collectsAfterEach128MbOfPromotion() {
@@ -33,6 +33,12 @@ class HeapTrimmerTest {
         assertThat(selectActions(MAX_HEAP_MB, 4500, 4000, 4000)).containsExactly(COLLECT, NONE, NONE);
         assertThat(selectActions(MAX_HEAP_MB, 6500, 4000, 4000, 4000)).containsExactly(COLLECT, NONE, NONE, SHRINK);
         assertThat(selectActions(4500, 3900, 3900, 3900, 3900, 3900, 3900)).containsOnly(NONE);
+    }
+
+    @Test
+    void countsGrowthBelowAnEarlierPeak() {
+        assertThat(selectActions(MAX_HEAP_MB, 6000, 4000, 4400, 4400, 4400, 4400))
+                .containsExactly(COLLECT, NONE, COLLECT, NONE, NONE, SHRINK);
     }
 
     @Test
