@@ -144,6 +144,7 @@ final class Node implements AutoCloseable {
                 "Node {} has joined the cluster at {}",
                 config.getNodeId(),
                 config.toMember().getUrl());
+        ThreadScheduling.assignTimeSlices();
         PooledCompilation.startIfNeeded(config, views, warmup, resources);
         agent.getFailure().join();
     }

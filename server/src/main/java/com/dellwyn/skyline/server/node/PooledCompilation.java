@@ -41,9 +41,9 @@ final class PooledCompilation {
     private static void optimizeNode(Member member, WarmupSchedule warmup) {
         CompilerDirectives.removeDirectives();
         if (Roles.isActive(member, Roles.GATEWAY)) {
-            CompilerPriority.lowerPriority();
+            ThreadScheduling.lowerCompilerPriority();
         } else {
-            var _ = warmup.startSkippedStage().thenRun(CompilerPriority::lowerPriority);
+            var _ = warmup.startSkippedStage().thenRun(ThreadScheduling::lowerCompilerPriority);
         }
     }
 }
