@@ -77,7 +77,7 @@ def wait_for_gateways(layout: Layout) -> list[str]:
         return len(status.get("nodes", [])) == len(layout.nodes)
 
     wait_until(read_status, "a node has not joined")
-    idle_ids = {node.get("node_id", 0) for node in status["nodes"] if "gateway" in node.get("idle_roles", [])}
+    idle_ids = {node["id"] for node in status["nodes"] if "gateway" in node.get("idle_roles", [])}
     urls = [layout.get_url(index) for index in indices if index not in idle_ids]
     wait_until(lambda: all(sampler.fetch_text(url + "/readyz") for url in urls), "a gateway is not ready")
     return urls
