@@ -23,6 +23,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [A regression on `hotspot`](hotspot-regression.md)
 - [What grows with the scale, and what holds the memory](engine-growth-and-memory.md)
 - [Scaling out](scale-out.md)
+- [The brief's load on one-core machines](one-core-machines.md)
 - [Gray faults, and what clients notice of a fault](gray-faults-and-targets.md)
 
 ## Engine

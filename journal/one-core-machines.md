@@ -9,3 +9,40 @@ and the simulation of 1,000 nodes counts only messages.
 **Do 250 one-core machines hold `anticorrelated` at scale 1.0 with default settings, with a p99 no worse than that of 100, while machines are killed and cut off?**
 
 The cluster has 250 nodes, three drivers and a verifier. 1,000 machines are worth their cost only once 250 hold.
+
+## The result
+
+**They do not. The measured load never started,** because the gateways did not stay ready with 30,000 idle queries. So there is no p99, no fault was injected, and no answer was verified.
+The build was 30eafb8e, on AMD EPYC virtual machines of one vCPU and 4 GB. 254 machines were held for 17 minutes, which is 79 core-hours.
+Two mistakes of the harness made it worse, and exposed two of the product's bugs.
+
+| step | what happened | cause |
+| --- | --- | --- |
+| Start | `init` ended after 75 s, with pools of 30 partition nodes, 92 coordinators and 39 gateways, 3 control nodes and 86 spares. | |
+| No load yet | 18 of the 30 partition nodes were reported dead, and 4 still were two minutes later. One had 2,046 sockets. | The sampler read `/metrics` of every node once a second. **Each scrape built a whole status,** which cost the node 100 requests for reports and 35 for sequences a second. Each node also ran the engine's warm-up for 95 s and built a class archive, on its only core. |
+| The samplers were stopped | All nodes were alive within 25 s. | |
+| Two loads of the fleet | Both failed with timeouts. | The harness read the wrong field of the status, and sent updates to all 250 nodes instead of the gateway pool. |
+| A load through the 39 gateways | 15 s for 2,000,000 trucks. The queries took 90 s to open, in only 4 zones, and the regions stayed skewed. `status` named no problem. | **The control leader planned nothing for 10 minutes.** Its one thread was building and encoding statuses whenever it was sampled, and had used 266 s of CPU time. |
+| The control leader was killed | Its successor split the 4 zones into about 70 at once. They were still loading 3 minutes later, and at least 5 nodes had been marked slow. 26 of 27 probed nodes, most of them gateways, were not ready. | See below. |
+
+At the end, with no update being sent, the partition nodes had a median of 40% idle time, and four had under 15%.
+
+| node | messages sent and received per second | the JVM's share of the core | the whole machine |
+| --- | --- | --- | --- |
+| partition node | 115 backlog reports and 60 to 110 Raft batches sent; candidate batches, pings and confirmations are counted by their callers | 11 to 35% | 30 to 95% |
+| coordinator | 118 backlog reports, 97 pings, 240 to 280 candidate batches | 18 to 24% | 42 to 64% |
+| gateway | 115 backlog reports, 45 pings, 50 confirmations, 260 answer batches | 19 to 27% | 44 to 58% |
+| spare | 112 backlog reports | 5% | 16% |
+
+- **Messages cost these machines more than twice what the JVM's own time shows,** in the kernel, the tunnel and steal. The simulation's census counts messages, and does not price them.
+- Every gateway that had taken one update still had backlog reports from every node 8 minutes later. That is a term in the square of the node count.
+- Epochs send a batch on every stream, also without changes. The earlier design sent nothing then.
+
+## What to change, in order
+
+1. A scrape must cost no message, and reads must not starve planning.
+2. An idle gateway must subscribe to nothing, and a busy one only to nodes with engines.
+3. A one-core node must not warm up engines that it does not run.
+4. Idle streams must be nearly silent, and a split of many zones must be paced by the partition nodes' CPU time.
+
+Then repeat this run with the sampler at a longer interval. Rehearse the harness on more than 12 nodes first: with three, no node is outside the gateway pool, so the mistake could not show.
