@@ -34,15 +34,15 @@ At the end, with no update being sent, the partition nodes had a median of 40% i
 | gateway | 115 backlog reports, 45 pings, 50 confirmations, 260 answer batches | 19 to 27% | 44 to 58% |
 | spare | 112 backlog reports | 5% | 16% |
 
-- **Messages cost these machines more than twice what the JVM's own time shows,** in the kernel, the tunnel and steal. The simulation's census counts messages, and does not price them.
+- **Messages cost these machines more than twice what the JVM's own time shows,** in the kernel, the tunnel, the virtual machine's own agent and steal. The simulation's census counts messages, and does not price them.
 - Every gateway that had taken one update still had backlog reports from every node 8 minutes later. That is a term in the square of the node count.
-- Epochs send a batch on every stream, also without changes. The earlier design sent nothing then.
+- A coordinator got about 250 candidate batches a second. Zones were still loading and trucks still being handed off, so how many of those were empty is unknown.
 
 ## What to change, in order
 
 1. A scrape must cost no message, and reads must not starve planning.
 2. An idle gateway must subscribe to nothing, and a busy one only to nodes with engines.
 3. A one-core node must not warm up engines that it does not run.
-4. Idle streams must be nearly silent, and a split of many zones must be paced by the partition nodes' CPU time.
+4. Pace a split of many zones by the partition nodes' CPU time, and count the messages of idle streams.
 
 Then repeat this run with the sampler at a longer interval. Rehearse the harness on more than 12 nodes first: with three, no node is outside the gateway pool, so the mistake could not show.
