@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.model.EnginePools;
+import com.dellwyn.skyline.server.runtime.CpuTimes;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +27,11 @@ final class ClassArchiveBuilder {
 
     /** By then the node has loaded its classes, and the busiest phase of its compilers is over. */
     private static final Duration BUILD_DELAY = Duration.ofMinutes(1);
+
+    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(5);
+
+    /** A node that is never idle still needs the archive, and writes it after half an hour. */
+    private static final int MAX_BUSY_INTERVAL_COUNT = 360;
 
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
@@ -78,6 +86,19 @@ final class ClassArchiveBuilder {
         return memoryBytes - maxHeapBytes >= MIN_BYTES_BESIDE_HEAP;
     }
 
+    /** Returns after an interval in which the node's CPUs were idle for half of the time, or the system did not report it. */
+    static void waitUntilIdle(Supplier<CpuTimes> cpuTimes, Duration interval) throws InterruptedException {
+        CpuTimes previous = cpuTimes.get();
+        for (int count = 0; count < MAX_BUSY_INTERVAL_COUNT; count++) {
+            Thread.sleep(interval);
+            CpuTimes current = cpuTimes.get();
+            if (2 * (current.idleTicks() - previous.idleTicks()) >= current.totalTicks() - previous.totalTicks()) {
+                return;
+            }
+            previous = current;
+        }
+    }
+
     /** Does nothing if another process has written the archive or is writing it. */
     void buildArchive(String classList) throws IOException, InterruptedException {
         Path lockFile = Path.of(archive.file() + ".lock");
@@ -110,6 +131,7 @@ final class ClassArchiveBuilder {
                 .start(() -> {
                     try (classes) {
                         Thread.sleep(BUILD_DELAY);
+                        waitUntilIdle(SystemRuntime.INSTANCE::readCpuTimes, IDLE_INTERVAL);
                         buildArchive(new String(classes.readAllBytes(), StandardCharsets.UTF_8));
                     } catch (IOException e) {
                         LOG.warn("Cannot write the class archive {}: {}", archive.file(), e.toString());

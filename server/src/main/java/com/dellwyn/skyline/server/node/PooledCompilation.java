@@ -37,13 +37,19 @@ final class PooledCompilation {
                         }));
     }
 
-    /** A spare warms up too, since it may get a zone or a partition under load. */
+    /** The warm-up takes up to 100 s of the core, and is mostly the zones' code. A spare may get a zone under load. */
+    static boolean needsFullWarmup(Member member) {
+        return Roles.isActive(member, Roles.COORDINATOR)
+                || (member.getRolesList().contains(Roles.COORDINATOR)
+                        && Roles.ALL.stream().noneMatch(role -> Roles.isActive(member, role)));
+    }
+
     private static void optimizeNode(Member member, WarmupSchedule warmup) {
         CompilerDirectives.removeDirectives();
-        if (Roles.isActive(member, Roles.GATEWAY)) {
-            ThreadScheduling.lowerCompilerPriority();
-        } else {
+        if (needsFullWarmup(member)) {
             var _ = warmup.startSkippedStage().thenRun(ThreadScheduling::lowerCompilerPriority);
+        } else {
+            ThreadScheduling.lowerCompilerPriority();
         }
     }
 }

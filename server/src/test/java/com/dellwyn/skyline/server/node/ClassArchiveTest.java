@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.server.proto.NodeSettings;
+import com.dellwyn.skyline.server.runtime.CpuTimes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Stream;
@@ -31,6 +35,16 @@ final class ClassArchiveTest {
     void createJar() throws IOException {
         jar = Files.createDirectories(directory.resolve("with space/lib")).resolve("main.jar");
         new JarOutputStream(Files.newOutputStream(jar), new Manifest()).close();
+    }
+
+    @Test
+    void waitsUntilHalfOfTheCpuTimeIsIdle() throws InterruptedException {
+        Queue<CpuTimes> samples = new ArrayDeque<>(List.of(
+                new CpuTimes(0, 500, 500), new CpuTimes(0, 540, 600), new CpuTimes(0, 590, 700), CpuTimes.UNKNOWN));
+
+        ClassArchiveBuilder.waitUntilIdle(samples::remove, Duration.ZERO);
+
+        assertThat(samples).containsExactly(CpuTimes.UNKNOWN);
     }
 
     @Test
