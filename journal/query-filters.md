@@ -49,7 +49,7 @@ A zone holds nearly every truck inside its tile anyway, so one zone per face hol
 ## Open
 
 - A broad shared filter still has pruners, so a mass change of sources can still feed itself.
-- Control neither balances nor sheds the fixed zones, and a drain does not wait for them. Their second evaluators double their cost.
+- Control [has since come to place](placement-by-cpu-time.md#the-zones-of-filters) the fixed zones. Their second evaluators double their cost.
 - The limits on shared filters are per gateway, and are checked only when a filter is first used.
 - A lagging zone of a filter slows writers like any other, so an underestimate can still hurt other queries.
 - Each move sends the whole selector to the coordinator, which parses it again.

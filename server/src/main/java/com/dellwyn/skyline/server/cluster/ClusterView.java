@@ -112,6 +112,11 @@ public interface ClusterView {
         return getReplicaNodeIds(partition);
     }
 
+    /** Returns whether the replica of {@code partition} on {@code nodeId} is about to be removed from its group. */
+    default boolean isReplicaLeaving(int partition, int nodeId) {
+        return false;
+    }
+
     /** Returns the partition whose region contains {@code position}. */
     int findRegion(FacePoint position);
 

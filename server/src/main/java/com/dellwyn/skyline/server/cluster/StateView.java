@@ -308,6 +308,11 @@ public final class StateView implements ClusterView {
     }
 
     @Override
+    public boolean isReplicaLeaving(int partition, int nodeId) {
+        return getPlacement(partition).getLeavingNodeIdsList().contains(nodeId);
+    }
+
+    @Override
     public int findRegion(FacePoint position) {
         return regions == null
                 ? findCellRegion(position)

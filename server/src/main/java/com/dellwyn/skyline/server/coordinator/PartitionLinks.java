@@ -150,7 +150,7 @@ final class PartitionLinks {
         }
         remainingWavePartitionCount = roundCount++ % ROUNDS_PER_WAVE == 0 ? MAX_WAVE_PARTITION_COUNT : 0;
         for (int partition = 0; partition < view.getPartitionCount(); partition++) {
-            reviewPartition(partition, view.getReplicaNodeIds(partition));
+            reviewPartition(partition, view);
         }
         links.values().forEach(PartitionLink::flushRequests);
         links.values().removeIf(PartitionLink::isClosed);
@@ -173,7 +173,7 @@ final class PartitionLinks {
         links.values().stream().filter(link -> !nodeIds.contains(link.nodeId)).forEach(PartitionLink::close);
     }
 
-    private void reviewPartition(int partition, List<Integer> replicaIds) {
+    private void reviewPartition(int partition, ClusterView view) {
         Tick tick = runtime.getTickSchedule().getEpochTick();
         long epochsPerTick = tick.period().dividedBy(EpochClock.EPOCH_DURATION);
         long minEpoch = (tick.countPeriods(runtime) - MAX_SILENT_TICKS) * epochsPerTick;
@@ -185,7 +185,7 @@ final class PartitionLinks {
             return;
         }
         Map<Integer, Long> closedEpochs = new HashMap<>();
-        for (int nodeId : replicaIds) {
+        for (int nodeId : view.getReplicaNodeIds(partition)) {
             PartitionLink link = links.get(nodeId);
             if (link != null && !link.isClosed()) {
                 if (comparison.isSettled()) {
@@ -202,6 +202,10 @@ final class PartitionLinks {
             OptionalInt nextId;
             if (current == null || current.isClosed() || comparison.hasFailed(current.nodeId)) {
                 nextId = comparison.findReplacement(source.preferredIds);
+            } else if (view.isReplicaLeaving(partition, current.nodeId)) {
+                nextId = OptionalInt.of(comparison
+                        .findSuccessor(source.preferredIds, current.nodeId)
+                        .orElse(current.nodeId));
             } else {
                 int betterId = comparison
                         .findBetterSource(source.preferredIds, current.nodeId)

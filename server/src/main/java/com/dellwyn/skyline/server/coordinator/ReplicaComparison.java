@@ -87,7 +87,16 @@ final class ReplicaComparison {
 
     /** Returns a replica that precedes {@code sourceId} in {@code preferredIds}, and has been level for long enough. */
     OptionalInt findBetterSource(List<Integer> preferredIds, int sourceId) {
-        int minLevelRounds = MIN_LEVEL_ROUNDS << Math.clamp(failureCount - 1, 0, MAX_DOUBLING_COUNT);
+        return findLevelSource(
+                preferredIds, sourceId, MIN_LEVEL_ROUNDS << Math.clamp(failureCount - 1, 0, MAX_DOUBLING_COUNT));
+    }
+
+    /** Like {@link #findBetterSource}, for a source that will soon get no more entries, and so without a delay. */
+    OptionalInt findSuccessor(List<Integer> preferredIds, int sourceId) {
+        return findLevelSource(preferredIds, sourceId, 1);
+    }
+
+    private OptionalInt findLevelSource(List<Integer> preferredIds, int sourceId, int minLevelRounds) {
         return preferredIds.stream()
                 .mapToInt(Integer::intValue)
                 .takeWhile(nodeId -> nodeId != sourceId)
