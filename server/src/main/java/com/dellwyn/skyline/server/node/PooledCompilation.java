@@ -1,11 +1,14 @@
 package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.ViewStore;
 import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 
 /**
@@ -33,20 +36,23 @@ final class PooledCompilation {
                         .filter(member -> views.get().getState().getDivided())
                         .ifPresent(member -> {
                             timer.shutdown();
-                            optimizeNode(member, warmup);
+                            optimizeNode(member, views.get(), warmup);
                         }));
     }
 
     /** The warm-up takes up to 100 s of the core, and is mostly the zones' code. A spare may get a zone under load. */
-    static boolean needsFullWarmup(Member member) {
-        return Roles.isActive(member, Roles.COORDINATOR)
-                || (member.getRolesList().contains(Roles.COORDINATOR)
-                        && Roles.ALL.stream().noneMatch(role -> Roles.isActive(member, role)));
+    static boolean needsFullWarmup(Member member, boolean hasControlReplica) {
+        boolean isSpare = member.getRolesList().contains(Roles.COORDINATOR)
+                && !Roles.isActive(member, Roles.PARTITION)
+                && !Roles.isActive(member, Roles.GATEWAY);
+        return Roles.isActive(member, Roles.COORDINATOR) || (isSpare && !hasControlReplica);
     }
 
-    private static void optimizeNode(Member member, WarmupSchedule warmup) {
+    private static void optimizeNode(Member member, StateView view, WarmupSchedule warmup) {
         CompilerDirectives.removeDirectives();
-        if (needsFullWarmup(member)) {
+        List<Integer> controlNodeIds =
+                StateView.getPossibleVoterNodeIds(view.getPlacement(ReplicaHost.CONTROL_GROUP_ID));
+        if (needsFullWarmup(member, controlNodeIds.contains(member.getNodeId()))) {
             var _ = warmup.startSkippedStage().thenRun(ThreadScheduling::lowerCompilerPriority);
         } else {
             ThreadScheduling.lowerCompilerPriority();
