@@ -19,7 +19,7 @@ All full-load runs had an idle Xeon VM with 32 vCPUs. One run logged every colle
 
 ## The heap
 
-The heap now starts at 4 GB, and expands to four times its content whenever that fills half of it. The untouched part takes no memory. It shrinks only after 30 young
+The heap now starts at 4 GB, and expands to four times its content whenever that fills half of it. The untouched part takes no memory. It shrinks only after 45 young
 collections without growth, so under load, or after 5 idle minutes. Growth after that expands it again in one step.
 
 | | before | after |
@@ -30,6 +30,7 @@ collections without growth, so under load, or after 5 idle minutes. Growth after
 | option | verdict |
 | --- | --- |
 | Start at the maximum | The first version. G1 touches its whole bitmap, which took 436 MB beside a heap of 24 GB with 1 GB in use. |
+| Shrink 30 collections after the peak | The second version. The garbage of the zones' loading hid the later growth, and the subscriptions supplied the collections, so the heap shrank as the load began. Growth now counts from the smallest size. |
 | Shrink, and expand again at once | Not built. Each expansion moves the young generation to untouched pages, and the old ones stay resident. |
 | Touch new pages on a background thread | Not built. The next pause uses the new top of the heap within 0.4 s. |
 | Generational Shenandoah | One run with one evaluator: a p99 of 225 ms against 217, 15.1 cores against 13.8, and 32 GB against 14.7. **Wrong guess:** that G1's steady pauses of 15 to 25 ms decide the p99. |
@@ -49,3 +50,18 @@ In the engine benchmark, run side by side, the zones took 0.179 cores with 500 a
 No method of the engine passes a vector to another, so less inlining boxes none.
 
 The ahead-of-time cache was not tried again. JDK 25 links no classes ahead of time beside an incubator module, and [its profiles gained nothing measurable](launcher.md).
+
+## A restart of all nodes
+
+The target is fresh answers 15 s after the processes start. One run at the full load, with two evaluators and no class archive, **took about 45 s.** Nothing was changed for it.
+
+| seconds | step | cores in use |
+| --- | --- | --- |
+| 0 to 5 | The JVMs start, and the ports open. | |
+| 5 to 20 | Each node's Raft thread installs its snapshots and replays its logs, for about 8 s of CPU time. Those long steps delay the elections: control had a leader at 15 s. | 18 to 25, of which C2 took 5 to 13 and reconnecting clients 2 to 4 |
+| 14 to 24 | The partitions' engines build, for about 75 s of CPU time. | 18 |
+| 24 to 30 | Both evaluators of every zone build. | 23 |
+| 30 to 45 | Queries open, on both evaluators. The writers' backlog then takes all free cores. | 16 to 26 |
+
+The steps are in series, and take about 800 s of CPU time together, so 15 s needs less work and not only more threads. In order of their likely gain: apply the groups' logs on several threads,
+load second evaluators only after the first answers, and keep the partitions' certificates in their snapshots.

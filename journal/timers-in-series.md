@@ -30,3 +30,29 @@ Shorter periods gain about 10 ms for 1 to 2 cores, less than the arithmetic prom
 the slowest zone's tick, and then the event loops of the gateways and the driver. A shorter period makes them overlap with the next writes. Saving CPU time shortens both.
 
 Delaying the second evaluators into the idle half of the period was considered. It does not work, because each evaluator is the source for the queries of some gateway.
+
+## A missed epoch
+
+The table above hides a larger cost. In all its rows an entry waited 24 to 32 ms for its seal, where two proposals per epoch should give about 12. The cause showed in a counter of peer messages: two calls of `GetWallTime` per proposal.
+An update without a time waits for [clock samples from after its arrival](clocks-fail-closed.md), which are requested at the proposal's tick. The epoch closed 0.2 ms after that tick, so **every such batch missed the epoch that it was timed for.**
+That cost one proposal period: 25 ms, or 50 and 200 ms with medium and long ticks.
+
+The closing now waits for those batches, for at most 80% of a period. After three timeouts in a row, as between distant sites, it stops waiting for 3 s. On three nodes at scale 0.01, the mean wait for the seal is 7.5 ms.
+Requesting the samples at each arrival was not built. It takes three times the calls, and still misses the epoch when a round trip exceeds 1 to 4 ms.
+
+## Wake-ups
+
+With two evaluators, the threads of the peer server waited for a core five times as long as they ran, and partitions' engines three times. An update wakes about 25 threads in series.
+A C program on 4 vCPUs ran 7 threads that compute for 30 ms at a time, beside 8 that wake for short tasks at nice 5, on Linux 7.3. The table has the delay of a wake-up, in ms, from one run each.
+
+| computing threads | waking threads | mean | p99 |
+| --- | --- | --- | --- |
+| nice 5, default slice | default slice | 0.67, 0.70 | 6.0, 7.1 |
+| nice 8 | | 0.49 | 4.3 |
+| `SCHED_BATCH` | | 0.66 | 7.0 |
+| slices of 12 ms | | 0.46 | 4.9 |
+| slices of 30 ms | | 0.33 | 4.1 |
+| | slices of 0.5 ms | 0.31 | 3.0 |
+| nice 10, `SCHED_BATCH` | slices of 0.5 ms | 0.23 | 2.7 |
+
+A node now gives slices of 20 ms to zones and the compiler, and of 0.5 ms to all other threads. Unlike a lower priority, that leaves the zones their share of a saturated machine.
