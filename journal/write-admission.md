@@ -75,3 +75,51 @@ One later run of `slow-nodes` had a maximum of 22 s and a freshness of 5.1 s. An
 `realtime` on 57 machines, at 5671ddd5 and so before the last section's change, acknowledged 727,000 of 1,000,000 updates/s, against 572,000 with the old admission and engines. Writers still waited for 307 ms on average, while the coordinators were 42% idle.
 The slowest zones had lost their second evaluators. The presumed cause is that a zone which catches up on all threads made its node count as saturated: 75% of its cores for 300 ms sufficed.
 A single node now counts only if it also has no idle time, and after 1.5 s of backlog. **That change has only unit tests.**
+
+## Restoring the weakened promises
+
+The window had lost three promises of 0.6.0, and on 62 machines one slow evaluator held back all writers.
+
+| fault | cause | change |
+| --- | --- | --- |
+| One evaluator held back all writers | A request waited as a whole, and a partition stayed limited until no partition was overloaded. | A request is split in two, and each engine's overload ends on its own. A partial refusal no longer shrinks the Java client's window. |
+| A burst of five times the capacity was 2.4 s late | Nothing limited the first 0.7 s. | `BurstLimit` bounds that time by 3 s of the earlier rate. The model's lag is 1.9 s, and a tenfold burst on an idle engine waits once, for 0.4 s. |
+| A zone beside idle CPUs lagged without a bound | Only saturated nodes counted. | A backlog counts if it grows from tick to tick. At half the needed capacity, the lag is 1.6 to 1.7 s with an even drain, and 2.2 s once with whole ticks. |
+| The zone of a filter slowed writers | | It no longer counts. |
+| Writers waited for 2 s at the start of a full load, while freshness stayed under 1 s | The rate was estimated from the load's first milliseconds, and then frozen while requests waited. | Without a backlog the estimate may rise, and its peak includes the rate before the limit. In the model, the wait after a first stall of 400, 700 and 1,000 ms fell from 607, 1,012 and 1,428 ms to 400, 832 and 1,163 ms. |
+
+What failed in the model:
+
+- **A grace period of 1.5 s for nodes with free CPU time.** At half the needed capacity the lag reached 3.1 s, and ticks with a fixed cost of 1 s were limited. Growth separates the two: a stall or a fixed cost raises the age once.
+- **Limiting a saturated cluster only from 400 or 500 ms.** The fivefold burst was 2.1 and 4.2 s late, and the waits after a stall hardly fell.
+- **A target of 1.4 s for steady writers.** Three cases exceeded 2 s. It is 1.25 s, and both targets are 15% lower in the first 2 s.
+
+**The share of a steady writer at another gateway is fragile.** Its longest wait beside a heavy writer was 1,000, 261, 180 and 843 ms with surge targets of 920, 900, 880 and 850 ms, and the test allows 700.
+So 900 ms passes by chance as much as by design. A target on the delay gives a gateway that has lost its share little force to regain it.
+
+**A query with a filter has lost its promise of freshness under overload.** A tester, a model, ran 10 closed-loop writers on a dense port. Unfiltered queries lagged by up to 3.4 s once, and queries for the equipment of all those trucks by 4 to 7 s for 15 s.
+
+### Runs
+
+`anticorrelated` with `long-burst` at scale 1.0, on 32 vCPUs with default settings, at b51a1efb. That precedes the last row of the first table, and the later changes to shedding and the engines. One run each, in this order, and no wrong answer.
+
+| | window | no admission and no shedding |
+| --- | --- | --- |
+| updates/s in the window, of about 100,000 offered | 89,400 | 81,900 |
+| end to end p99 / max, s | 7.8 / 10.2 | 9.6 / 20.9 |
+| highest freshness in the burst, s | 2.0 | 6.9 |
+| queries reset | 2 | 1,009 |
+| end to end max in the warm-up, s | **14.7** | 4.4 |
+
+**The target of 2 s is missed by far:** the burst offers 150,000 updates/s, and the machine took about 100,000 with or without the window. **The warm-up was worse with the window,** which held the nodes at 21 cores where they took 23.5 without it.
+That run's zones had also loaded a quarter more slowly, so part of the difference may be noise.
+
+The later runs are at scale 0.125 and 20ccfa65, with one node that shared 4 vCPUs with its driver, at a load average of 50 to 85. One run each, in seconds:
+
+| case | end to end p99 / max | max in the warm-up | without admission |
+| --- | --- | --- | --- |
+| `long-burst` | 0.39 / 0.67 | **2.4** | 0.28 / 0.50, and 0.6 in the warm-up |
+| `repricing` | 6.4 / 10.6, with a freshness of at most 1.4. It drained 5 to 10 s after its end. | 1.4 | Not run |
+| `burst`, while a full-load run starved its CPUs | 5.9 / 7.2. It had not drained 10 s after its end, which shows nothing about an idle machine. | 5.0 | Not run |
+
+The warm-up of `long-burst` with the window had a stall of 1.4 s that the other run lacked, and writers then waited for up to 1.3 s at p99.
