@@ -109,6 +109,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Shared changes](shared-changes.md)
 - [Cold gateways](cold-gateways.md)
 - [One window for write admission](write-admission.md)
+- [One ledger and one pool for memory](memory-ledger-and-pool.md)
 - [The burst window](burst-window.md)
 - [Overload and cold start](overload-and-cold-start.md)
 - [The first seconds of a load](cold-start.md)
