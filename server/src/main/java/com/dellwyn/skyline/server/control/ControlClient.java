@@ -21,6 +21,7 @@ import com.dellwyn.skyline.server.runtime.EpochClock;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -43,14 +44,15 @@ final class ControlClient implements ClusterAdmin {
     /** A leader's election or a lost report takes less. */
     private static final long MEMORY_SURVEY_DELAY_MS = 2000;
 
-    /** Bounds a gateway's calls to 10 a second in a large cluster. */
-    private static final long MEMORY_SURVEY_INTERVAL_MS_PER_NODE = 100;
+    /** A status is as large as the cluster, and waits for those of other gateways. */
+    private static final long STATUS_TIMEOUT_MS_PER_NODE = 20;
 
     private final NodeRuntime runtime;
     private final List<Integer> seedIds;
     private final PeerChannels channels;
     private final ViewStore views;
     private final ReportExchange reports;
+    private final SharedResult<StatusResponse> leaderStatuses;
     private final BooleanSupplier hasStorageFailure;
     private final Supplier<OptionalInt> contactNodeId;
 
@@ -83,6 +85,7 @@ final class ControlClient implements ClusterAdmin {
         this.channels = channels;
         this.views = views;
         this.reports = new ReportExchange(channels, runtime);
+        leaderStatuses = new SharedResult<>(runtime);
         this.leaderId = listOtherCandidateIds()
                 .findFirst()
                 .orElseGet(() -> getControlHostIds().getFirst());
@@ -109,7 +112,7 @@ final class ControlClient implements ClusterAdmin {
             roundTripsMs.put(recipientId, runtime.getMonotonicMs() - startMs);
             clusterLoad = response.getAccepted()
                     ? response.getClusterLoad()
-                    : clusterLoad.toBuilder().clearLag().build();
+                    : clusterLoad.toBuilder().clearLag().clearHealth().build();
         }
         if (response.hasLeaderNodeId()) {
             if (!response.getLeaderPeerAddress().isEmpty()) {
@@ -134,7 +137,7 @@ final class ControlClient implements ClusterAdmin {
             memorySurvey = null;
         } else if (memorySurvey == null && runtime.getMonotonicMs() >= nextMemorySurveyMs) {
             nextMemorySurveyMs =
-                    runtime.getMonotonicMs() + MEMORY_SURVEY_INTERVAL_MS_PER_NODE * state.getMembersCount();
+                    runtime.getMonotonicMs() + ReportExchange.SURVEY_INTERVAL_MS_PER_NODE * state.getMembersCount();
             memorySurvey = reports.surveyReports(state);
         }
     }
@@ -174,12 +177,27 @@ final class ControlClient implements ClusterAdmin {
 
     @Override
     public CompletableFuture<StatusResponse> getStatus() {
-        return CompletableFuture.supplyAsync(
-                        () -> createStub(leaderId, CALL_TIMEOUT_MS)
-                                .getClusterStatus(StatusRequest.getDefaultInstance()),
-                        runtime::startVirtualThread)
+        int nodeCount = views.get().getNodeCount();
+        long timeoutMs = Math.clamp(STATUS_TIMEOUT_MS_PER_NODE * nodeCount, CALL_TIMEOUT_MS, OPERATOR_TIMEOUT_MS);
+        Supplier<StatusResponse> call =
+                () -> createStub(leaderId, timeoutMs).getClusterStatus(StatusRequest.getDefaultInstance());
+        long maxAgeMs = StatusBuilder.computeMaxAgeMs(nodeCount);
+        return (maxAgeMs == 0
+                        ? CompletableFuture.supplyAsync(call, runtime::startVirtualThread)
+                        : leaderStatuses.getResult(maxAgeMs, call))
                 .thenCompose(this::completeStatus)
-                .exceptionallyCompose(_ -> reports.surveyNodes(views.get().getState()));
+                .exceptionallyCompose(this::surveyNodesIfLeaderless);
+    }
+
+    /** If a leader is only busy, a survey by every gateway would overload all other nodes too. */
+    private CompletableFuture<StatusResponse> surveyNodesIfLeaderless(Throwable failure) {
+        StateView view = views.get();
+        return clusterLoad.hasHealth() && StatusBuilder.computeMaxAgeMs(view.getNodeCount()) > 0
+                ? CompletableFuture.failedFuture(Status.UNAVAILABLE
+                        .withDescription("The control leader has sent no status (%s); retry later"
+                                .formatted(Status.fromThrowable(failure).getCode()))
+                        .asRuntimeException())
+                : reports.surveyNodes(view.getState());
     }
 
     /** A leader without a state knows no node and decides nothing, so only its problems count. */

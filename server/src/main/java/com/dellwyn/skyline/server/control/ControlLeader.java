@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.control.plan.LoadAssessor;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.control.plan.PartitionGrowthPlanner;
 import com.dellwyn.skyline.server.control.plan.Planner;
+import com.dellwyn.skyline.server.proto.ClusterHealth;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.Member;
@@ -23,10 +24,12 @@ import java.util.concurrent.atomic.LongAccumulator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One leadership of the control group. {@link #acceptReport} is thread-safe, and the rest runs on one thread. */
+/** One leadership of the control group. {@link #acceptReport} is thread-safe, {@link #getStatus} has a thread of its own, and the rest runs on another. */
 final class ControlLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ControlLeader.class);
     private static final int ASSESSMENTS_PER_ROUND = 5;
+
+    private static final long HEALTH_INTERVAL_MS = 2000;
 
     /** How long the status names a node whose report was refused. */
     private static final long REFUSAL_RETENTION_MS = 10_000;
@@ -50,7 +53,14 @@ final class ControlLeader {
     private final Map<Integer, Refusal> refusalsByNode = new ConcurrentSkipListMap<>();
 
     private final LoadAssessor assessor = new LoadAssessor();
-    private volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
+    private volatile ClusterLoad clusterLoad = ClusterLoad.newBuilder()
+            .setHealth(ClusterHealth.getDefaultInstance())
+            .build();
+    private ClusterHealth health = ClusterHealth.getDefaultInstance();
+    private long nextHealthMs;
+    private StatusResponse lastStatus = StatusResponse.getDefaultInstance();
+    private long lastStatusVersion;
+    private long statusExpiryMs;
     private long lastAssessmentMs;
     private long lastRoundMs;
 
@@ -65,6 +75,9 @@ final class ControlLeader {
         reports = new ReportTable(runtime.getMonotonicMs(), runtime);
         lastAssessmentMs = runtime.getMonotonicMs();
         lastRoundMs = runtime.getMonotonicMs();
+        statusExpiryMs = lastRoundMs;
+        // Until every node has found this leader, its partitions would count as leaderless.
+        nextHealthMs = lastRoundMs + HEALTH_INTERVAL_MS;
 
         this.options = options;
         this.bootstrap = new ClusterBootstrap(options, views, runtime);
@@ -147,7 +160,7 @@ final class ControlLeader {
         if (nowMs - lastAssessmentMs
                 >= Observation.computeReportIntervalMs(state.getMembersCount()) / ASSESSMENTS_PER_ROUND) {
             lastAssessmentMs = nowMs;
-            clusterLoad = assessor.assessLoad(state, reports.createObservation(nowMs, state.getMembersCount()));
+            assessCluster(state, nowMs);
         }
         long elapsedMs = nowMs - lastRoundMs;
         if (state.getVersion() > 0
@@ -186,15 +199,37 @@ final class ControlLeader {
 
     StatusResponse getStatus() {
         ClusterState state = stateMachine.getState();
-        return StatusBuilder.buildStatus(
-                        state, reports.createObservation(runtime.getMonotonicMs(), state.getMembersCount()))
+        if (state.getVersion() != lastStatusVersion || runtime.getMonotonicMs() >= statusExpiryMs) {
+            Observation observation = reports.createObservation(runtime.getMonotonicMs(), state.getMembersCount());
+            StatusResponse.Builder status = buildStatus(state, observation);
+            StatusBuilder.addMetrics(status, observation);
+            lastStatus = status.build();
+            lastStatusVersion = state.getVersion();
+            statusExpiryMs = runtime.getMonotonicMs() + StatusBuilder.computeMaxAgeMs(state.getMembersCount());
+        }
+        return lastStatus;
+    }
+
+    private void assessCluster(ClusterState state, long nowMs) {
+        Observation observation = reports.createObservation(nowMs, state.getMembersCount());
+        if (nowMs >= nextHealthMs) {
+            nextHealthMs = nowMs + HEALTH_INTERVAL_MS;
+            health = StatusBuilder.summarizeHealth(
+                    buildStatus(state, observation).build(), observation);
+        }
+        clusterLoad = assessor.assessLoad(state, observation).toBuilder()
+                .setHealth(health)
+                .build();
+    }
+
+    private StatusResponse.Builder buildStatus(ClusterState state, Observation observation) {
+        return StatusBuilder.buildStatus(state, observation)
                 .setControlLeader(options.getNodeId())
                 .addAllProblems(state.getVersion() == 0 ? List.of(bootstrap.getObstacle()) : List.of())
                 .addAllProblems(refusalsByNode.values().stream()
                         .filter(refusal -> runtime.getMonotonicMs() < refusal.expiryMs())
                         .map(Refusal::problem)
-                        .toList())
-                .build();
+                        .toList());
     }
 
     /** Returns what the creation of the cluster waits for, or empty. Thread-safe. */

@@ -26,6 +26,7 @@ import com.dellwyn.skyline.server.proto.ReportResponse;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.UncheckedIOException;
@@ -55,6 +56,10 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private final FoundingParticipant founding;
     private final SingleNodeGuard singleNode;
     private final ScheduledExecutorService leaderThread;
+
+    /** Any number of status requests must leave the planning rounds their thread. */
+    private final ScheduledExecutorService statusThread;
+
     private volatile @Nullable LocalReplica localReplica;
     private volatile @Nullable ControlLeader leader;
     private volatile OptionalInt contactNodeId = OptionalInt.empty();
@@ -73,6 +78,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
         this.singleNode = singleNode;
         this.runtime = runtime;
         leaderThread = runtime.createScheduler("control-leader");
+        statusThread = runtime.createScheduler("control-status");
 
         this.options = options;
         this.views = views;
@@ -180,7 +186,12 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
 
     @Override
     public void getClusterStatus(StatusRequest request, StreamObserver<StatusResponse> observer) {
-        respondAsLeader(observer, ControlLeader::getStatus);
+        Context context = Context.current();
+        TaskGuard.scheduleTask(statusThread, 0, () -> {
+            if (!context.isCancelled()) {
+                respond(observer, () -> requireLeader().getStatus());
+            }
+        });
     }
 
     @Override
@@ -207,6 +218,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     @Override
     public void close() {
         leaderThread.shutdownNow();
+        statusThread.shutdownNow();
     }
 
     /** Also passes on this node's view, so that a node can start while the control group has no leader. */
@@ -308,15 +320,14 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     }
 
     private <T> void respondAsLeader(StreamObserver<T> observer, Function<ControlLeader, T> handler) {
-        TaskGuard.scheduleTask(
-                leaderThread,
-                0,
-                () -> respond(
-                        observer,
-                        () -> handler.apply(findLeader()
-                                .orElseThrow(() -> Status.UNAVAILABLE
-                                        .withDescription("The control group has no reachable leader")
-                                        .asRuntimeException()))));
+        TaskGuard.scheduleTask(leaderThread, 0, () -> respond(observer, () -> handler.apply(requireLeader())));
+    }
+
+    private ControlLeader requireLeader() {
+        return findLeader()
+                .orElseThrow(() -> Status.UNAVAILABLE
+                        .withDescription("The control group has no reachable leader")
+                        .asRuntimeException());
     }
 
     private static <T> void respond(StreamObserver<T> observer, Supplier<T> handler) {

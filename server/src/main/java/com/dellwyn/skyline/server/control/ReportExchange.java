@@ -24,15 +24,18 @@ import org.jspecify.annotations.Nullable;
 final class ReportExchange extends ReportsGrpc.ReportsImplBase {
     private static final long CALL_TIMEOUT_MS = 1500;
 
+    /** Bounds a node's calls to 10 a second. */
+    static final long SURVEY_INTERVAL_MS_PER_NODE = 100;
+
     private final NodeRuntime runtime;
     private final PeerChannels channels;
     private volatile @Nullable ReceivedReport localReport;
-    private @Nullable CompletableFuture<Observation> survey;
-    private long surveyStartMs;
+    private final SharedResult<Observation> surveys;
 
     ReportExchange(PeerChannels channels, NodeRuntime runtime) {
         this.runtime = runtime;
         this.channels = channels;
+        surveys = new SharedResult<>(runtime);
     }
 
     void setLocalReport(NodeReport report) {
@@ -59,16 +62,9 @@ final class ReportExchange extends ReportsGrpc.ReportsImplBase {
         return surveyReports(state).thenApply(observation -> buildStatus(state, observation));
     }
 
-    /** Asks every member of {@code state}. Callers share one survey per report interval, which bounds the traffic. */
-    synchronized CompletableFuture<Observation> surveyReports(ClusterState state) {
-        long nowMs = runtime.getMonotonicMs();
-        if (survey == null
-                || (survey.isDone()
-                        && nowMs - surveyStartMs >= Observation.computeReportIntervalMs(state.getMembersCount()))) {
-            surveyStartMs = nowMs;
-            survey = CompletableFuture.supplyAsync(() -> collectReports(state), runtime::startVirtualThread);
-        }
-        return survey.copy();
+    /** Asks every member of {@code state}, unless a recent survey has. */
+    CompletableFuture<Observation> surveyReports(ClusterState state) {
+        return surveys.getResult(SURVEY_INTERVAL_MS_PER_NODE * state.getMembersCount(), () -> collectReports(state));
     }
 
     private Observation collectReports(ClusterState state) {
@@ -89,6 +85,7 @@ final class ReportExchange extends ReportsGrpc.ReportsImplBase {
 
     private static StatusResponse buildStatus(ClusterState state, Observation observation) {
         StatusResponse.Builder status = StatusBuilder.buildStatus(state, observation);
+        StatusBuilder.addMetrics(status, observation);
         // Nobody updates the state's flags without a control leader.
         status.getNodesBuilderList().forEach(node -> node.setAlive(node.hasReportAgeMs()));
         observation

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.MemoryAdmission;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.control.plan.ReplicaCapacity;
+import com.dellwyn.skyline.server.proto.ClusterHealth;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
@@ -16,12 +17,56 @@ import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.runtime.VersionRange;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Combines a state and the nodes' reports into the API's status. */
 final class StatusBuilder {
+    /** Up to this size, a status costs under 2 ms, and each request gets one of its own. */
+    private static final int MAX_UNSHARED_NODE_COUNT = 12;
+
+    private static final long MAX_AGE_MS_PER_NODE = 8;
+
     private StatusBuilder() {}
 
+    /** Returns for how long the control leader, and then each gateway, may repeat a status. */
+    static long computeMaxAgeMs(int nodeCount) {
+        return nodeCount <= MAX_UNSHARED_NODE_COUNT
+                ? 0
+                : Math.min(MAX_AGE_MS_PER_NODE * nodeCount, Observation.computeReportIntervalMs(nodeCount));
+    }
+
+    /** Gateways add an unfinished restore to the problems of a status, so it counts here too. */
+    static ClusterHealth summarizeHealth(StatusResponse status, Observation observation) {
+        Set<Integer> liveIds = status.getNodesList().stream()
+                .filter(NodeStatus::getAlive)
+                .map(NodeStatus::getId)
+                .collect(Collectors.toSet());
+        boolean isRestoring = status.getPartitionsList().stream()
+                .flatMap(partition -> observation.findPartitionLoad(partition.getPartition()).stream())
+                .anyMatch(PartitionLoad::getRestoring);
+        return ClusterHealth.newBuilder()
+                .setUnreachableNodeCount(status.getNodesCount() - liveIds.size())
+                .setDegradedPartitionCount((int) status.getPartitionsList().stream()
+                        .filter(partition -> !liveIds.containsAll(partition.getReplicasList()))
+                        .count())
+                .setLeaderlessPartitionCount((int) status.getPartitionsList().stream()
+                        .filter(partition -> !partition.hasLeader())
+                        .count())
+                .setDegradedZoneCount(status.getDegradedZoneCount())
+                .setProblemCount(status.getProblemsCount() + (isRestoring ? 1 : 0))
+                .build();
+    }
+
+    static void addMetrics(StatusResponse.Builder status, Observation observation) {
+        status.getNodesBuilderList()
+                .forEach(node -> observation
+                        .findReport(node.getId())
+                        .ifPresent(report -> node.putAllMetrics(new TreeMap<>(report.getMetricsMap()))));
+    }
+
+    /** It lacks the nodes' metrics, which are most of its size. */
     static StatusResponse.Builder buildStatus(ClusterState state, Observation observation) {
         StatusResponse.Builder status = StatusResponse.newBuilder();
         if (state.getVersion() == 0) {
@@ -106,9 +151,7 @@ final class StatusBuilder {
                 .setMaxVersion(member.getMaxVersion())
                 .setAlive(!member.getDown())
                 .setDraining(member.getDraining());
-        observation
-                .findReport(member.getNodeId())
-                .ifPresent(report -> node.setAlive(true).putAllMetrics(new TreeMap<>(report.getMetricsMap())));
+        observation.findReport(member.getNodeId()).ifPresent(_ -> node.setAlive(true));
         observation.findReportAgeMs(member.getNodeId()).ifPresent(node::setReportAgeMs);
         return node;
     }

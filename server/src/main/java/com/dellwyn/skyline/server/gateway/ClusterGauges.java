@@ -1,73 +1,53 @@
 package com.dellwyn.skyline.server.gateway;
 
-import com.dellwyn.skyline.api.NodeStatus;
-import com.dellwyn.skyline.api.StatusResponse;
-import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.proto.ClusterHealth;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.time.Duration;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /**
- * The health of the whole cluster as metrics, since a dead node reports none itself. These are no meters, because a node's
- * reports read those, and only a scrape may cause a status request.
+ * The health of the whole cluster as metrics, since a dead node reports none itself. The values arrive with the responses to
+ * this node's reports, so a scrape causes no call. These are no meters, because the reports would carry those back.
  */
 final class ClusterGauges implements MultiCollector {
-    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private final Supplier<ClusterLoad> loads;
 
-    private final Supplier<CompletableFuture<StatusResponse>> statusSource;
-    private final NodeRuntime runtime;
-
-    ClusterGauges(Supplier<CompletableFuture<StatusResponse>> statusSource, NodeRuntime runtime) {
-        this.statusSource = statusSource;
-        this.runtime = runtime;
+    ClusterGauges(Supplier<ClusterLoad> loads) {
+        this.loads = loads;
     }
 
     @Override
     public MetricSnapshots collect() {
-        Optional<StatusResponse> status = runtime.<Optional<StatusResponse>>completeOnTimeout(
-                        statusSource.get().handle((response, _) -> Optional.ofNullable(response)),
-                        Optional.empty(),
-                        TIMEOUT)
-                .join();
+        ClusterLoad load = loads.get();
         MetricSnapshots.Builder gauges = MetricSnapshots.builder();
         addGauge(
                 gauges,
                 "has_control_leader",
-                "1 if this gateway gets the status from a control leader.",
-                status.filter(StatusResponse::hasControlLeader).isPresent() ? 1 : 0);
-        status.ifPresent(response -> addStatusGauges(gauges, response));
+                "1 if a control leader accepts this node's reports.",
+                load.hasHealth() ? 1 : 0);
+        if (load.hasHealth()) {
+            addHealthGauges(gauges, load.getHealth());
+        }
         return gauges.build();
     }
 
-    private static void addStatusGauges(MetricSnapshots.Builder gauges, StatusResponse status) {
-        Set<Integer> liveIds = status.getNodesList().stream()
-                .filter(NodeStatus::getAlive)
-                .map(NodeStatus::getId)
-                .collect(Collectors.toSet());
-        addGauge(gauges, "unreachable_nodes", "Members that do not report.", status.getNodesCount() - liveIds.size());
+    private static void addHealthGauges(MetricSnapshots.Builder gauges, ClusterHealth health) {
+        addGauge(gauges, "unreachable_nodes", "Members that do not report.", health.getUnreachableNodeCount());
         addGauge(
                 gauges,
                 "degraded_partitions",
                 "Partitions with a replica on a node that does not report.",
-                status.getPartitionsList().stream()
-                        .filter(partition -> !liveIds.containsAll(partition.getReplicasList()))
-                        .count());
+                health.getDegradedPartitionCount());
         addGauge(
                 gauges,
                 "leaderless_partitions",
                 "Partitions without a known leader.",
-                status.getPartitionsList().stream()
-                        .filter(partition -> !partition.hasLeader())
-                        .count());
-        addGauge(gauges, "degraded_zones", "Zones with queries that lack an evaluator.", status.getDegradedZoneCount());
-        addGauge(gauges, "problems", "The problems that the status lists.", status.getProblemsCount());
+                health.getLeaderlessPartitionCount());
+        addGauge(gauges, "degraded_zones", "Zones with queries that lack an evaluator.", health.getDegradedZoneCount());
+        addGauge(gauges, "problems", "The problems that the status lists.", health.getProblemCount());
     }
 
     private static void addGauge(MetricSnapshots.Builder gauges, String name, String help, long value) {

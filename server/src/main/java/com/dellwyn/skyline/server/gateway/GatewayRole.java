@@ -128,8 +128,7 @@ public final class GatewayRole implements AutoCloseable {
             grpc.addHealthAndReflection(createHealthService());
             OperatorRoutes.addProbes(builder, this::checkReadiness);
             OperatorRoutes.addReachability(builder, queries::checkReachability);
-            registry.getPrometheusRegistry()
-                    .register(new ClusterGauges(() -> FleetStatus.getStatus(admin, fleet), runtime));
+            registry.getPrometheusRegistry().register(new ClusterGauges(admin::getClusterLoad));
             OperatorRoutes.addMetrics(builder, registry, workers);
             OpenApiDocument.addRoute(builder);
             ConsoleRoute.addConsole(builder, GatewayRole.class.getClassLoader());
