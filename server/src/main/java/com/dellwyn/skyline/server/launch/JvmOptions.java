@@ -29,8 +29,12 @@ public final class JvmOptions {
     /** Room for the zones of a failed node at the full load of three nodes. */
     private static final long MAX_SHARED_MACHINE_HEAP_MB = 9 * 1024;
 
-    /** Little survives a collection, so a larger young generation would only add resident memory. */
-    private static final long MAX_YOUNG_MB = 384;
+    // A collection copies the data that is in flight, whatever the size of the young generation. So that size follows
+    // the
+    // allocation rate, which is about 150 MB/s per busy core. See journal/cold-start.md.
+    private static final long YOUNG_MB_PER_CORE = 96;
+    private static final long MIN_YOUNG_MB = 384;
+    private static final long MAX_YOUNG_MB = 1024;
 
     private static final long MIN_ELASTIC_HEAP_MB = 1024;
 
@@ -50,6 +54,7 @@ public final class JvmOptions {
             "-XX:MaxGCPauseMillis=25",
             "-XX:G1RSetUpdatingPauseTimePercent=50",
             "-XX:MaxTenuringThreshold=1",
+            "-XX:SurvivorRatio=5",
             "-XX:+UseCompactObjectHeaders");
 
     /**
@@ -146,7 +151,7 @@ public final class JvmOptions {
             flags.addAll(COLLECTOR_FLAGS);
             flags.add("-XX:ParallelGCThreads=" + coreCount / settings.getNodesPerMachine());
             if (!hasHeapSize) {
-                flags.addAll(createHeapFlags(heapMb, extraFlags));
+                flags.addAll(createHeapFlags(heapMb, coreCount / settings.getNodesPerMachine(), extraFlags));
             }
         }
         if (System.getProperty("os.name").equals("Linux")) {
@@ -158,8 +163,13 @@ public final class JvmOptions {
         return flags;
     }
 
-    private static List<String> createHeapFlags(long heapMb, List<String> extraFlags) {
-        long youngMb = Math.min(MAX_YOUNG_MB, heapMb / 4);
+    static long computeYoungMb(long heapMb, int coreCount) {
+        long youngMb = Math.clamp(Math.min(YOUNG_MB_PER_CORE * coreCount, heapMb / 12), MIN_YOUNG_MB, MAX_YOUNG_MB);
+        return Math.min(youngMb, heapMb / 4);
+    }
+
+    private static List<String> createHeapFlags(long heapMb, int coreCount, List<String> extraFlags) {
+        long youngMb = computeYoungMb(heapMb, coreCount);
         List<String> flags = new ArrayList<>(
                 List.of("-Xms" + Math.min(heapMb, MIN_ELASTIC_HEAP_MB) + "m", "-XX:MaxNewSize=" + youngMb + "m"));
         if (heapMb > MIN_ELASTIC_HEAP_MB && extraFlags.stream().noneMatch(HEAP_SIZING_FLAG.asPredicate())) {

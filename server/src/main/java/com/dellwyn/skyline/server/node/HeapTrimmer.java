@@ -32,8 +32,11 @@ final class HeapTrimmer {
     /** At the full load, garbage alone varies the size of the old generation by up to 280 MB. */
     private static final long MIN_LIVE_CHANGE_BYTES = 320 << 20;
 
-    /** Returned pages are slow to touch again, so the heap shrinks only after this many young collections without growth. */
-    private static final int STEADY_COLLECTION_COUNT = 45;
+    /** Returned pages are slow to touch again, so the heap shrinks only after this much allocation without growth. */
+    private static final long MIN_STEADY_ALLOCATION_BYTES = 16L << 30;
+
+    /** Each expansion after a shrinking doubles that amount up to this, so that a varying load does not alternate the two. */
+    private static final long MAX_STEADY_ALLOCATION_BYTES = 16 * MIN_STEADY_ALLOCATION_BYTES;
 
     /** An idle node may be waiting for its load, which needs more memory. It shrinks after this many samples without growth. */
     private static final int IDLE_SAMPLE_COUNT = 600;
@@ -44,12 +47,6 @@ final class HeapTrimmer {
     /** The free share of the heap after it has shrunk, which includes the young generation. */
     private static final int FREE_PERCENT = 11;
 
-    /**
-     * The young generation and the promotions of a burst. With less, the heap grows during the collections of the burst, and
-     * their pauses include the first touch of its pages. See journal/burst-window.md.
-     */
-    private static final long MIN_FREE_BYTES = 512 << 20;
-
     /** The JVM applies a percentage to all that is in use, so a higher one would multiply the young objects of a small heap. */
     private static final int MAX_FREE_PERCENT = 33;
 
@@ -59,11 +56,19 @@ final class HeapTrimmer {
     private static final String MIN_FREE_PERCENT_FLAG = "MinHeapFreeRatio";
 
     private final long maxHeapByteCount;
+    private final long youngByteCount;
+
+    /**
+     * The young generation and the promotions of a burst. With less, the heap grows during the collections of the burst, and
+     * their pauses include the first touch of its pages. See journal/burst-window.md.
+     */
+    private final long minFreeByteCount;
 
     /** What is left beside the largest young generation. */
     private final long maxOldByteCount;
 
     private long minOldByteCount;
+    private long steadyAllocationBytes = MIN_STEADY_ALLOCATION_BYTES;
 
     /** The smallest size of the old generation since its last growth. Garbage makes its largest size a poor measure. */
     private long steadyOldByteCount;
@@ -77,7 +82,9 @@ final class HeapTrimmer {
     /** The size of the old generation at the last shrinking, or {@code EXPANDED}. */
     private long shrunkOldByteCount = EXPANDED;
 
-    HeapTrimmer(long maxHeapByteCount) {
+    HeapTrimmer(long maxHeapByteCount, long youngByteCount) {
+        this.youngByteCount = youngByteCount;
+        minFreeByteCount = youngByteCount + MIN_GROWTH_BYTES;
         this.maxHeapByteCount = maxHeapByteCount;
         maxOldByteCount = maxHeapByteCount * 3 / 4;
     }
@@ -97,7 +104,9 @@ final class HeapTrimmer {
         boolean isSupported = supportsFlags(name -> flags.getVMOption(name).getValue());
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
             if (isSupported && pool.getName().equals("G1 Old Gen")) {
-                HeapTrimmer trimmer = new HeapTrimmer(Runtime.getRuntime().maxMemory());
+                HeapTrimmer trimmer = new HeapTrimmer(
+                        Runtime.getRuntime().maxMemory(),
+                        Long.parseLong(flags.getVMOption("MaxNewSize").getValue()));
                 GarbageCollectorMXBean youngCollector = ManagementFactory.getGarbageCollectorMXBeans().stream()
                         .filter(collector -> collector.getName().equals("G1 Young Generation"))
                         .findFirst()
@@ -111,8 +120,8 @@ final class HeapTrimmer {
     }
 
     /** Returns the share of the heap that a collection must leave free. */
-    static int computeMinFreePercent(long oldByteCount) {
-        return (int) Math.min(MAX_FREE_PERCENT, 100 * MIN_FREE_BYTES / (oldByteCount + MIN_FREE_BYTES));
+    int computeMinFreePercent(long oldByteCount) {
+        return (int) Math.min(MAX_FREE_PERCENT, 100 * minFreeByteCount / (oldByteCount + minFreeByteCount));
     }
 
     /** Takes one sample of the sizes of the old generation and of the heap, and of the number of young collections so far. */
@@ -126,11 +135,14 @@ final class HeapTrimmer {
         shrunkHeapByteCount = Math.min(shrunkHeapByteCount, heapByteCount);
         if (needsExpansion(oldByteCount, heapByteCount)) {
             recordGrowth(oldByteCount, collectionCount);
+            if (shrunkOldByteCount != EXPANDED) {
+                steadyAllocationBytes = Math.min(2 * steadyAllocationBytes, MAX_STEADY_ALLOCATION_BYTES);
+            }
             shrunkOldByteCount = EXPANDED;
             minOldByteCount = oldByteCount;
             return Action.EXPAND;
         }
-        boolean isSteady = collectionCount - collectionCountAtGrowth >= STEADY_COLLECTION_COUNT
+        boolean isSteady = (collectionCount - collectionCountAtGrowth) * youngByteCount >= steadyAllocationBytes
                 || sampleCountSinceGrowth >= IDLE_SAMPLE_COUNT;
         if (isSteady && shrunkOldByteCount - oldByteCount >= MIN_LIVE_CHANGE_BYTES) {
             recordGrowth(oldByteCount, collectionCount);
@@ -150,7 +162,7 @@ final class HeapTrimmer {
 
     private boolean needsExpansion(long oldByteCount, long heapByteCount) {
         if (shrunkOldByteCount == EXPANDED) {
-            return oldByteCount > heapByteCount / 2 && maxHeapByteCount - heapByteCount >= MIN_FREE_BYTES;
+            return oldByteCount > heapByteCount / 2 && maxHeapByteCount - heapByteCount >= minFreeByteCount;
         }
         return heapByteCount - shrunkHeapByteCount >= MIN_GROWTH_BYTES
                 && oldByteCount - shrunkOldByteCount >= MIN_LIVE_CHANGE_BYTES;

@@ -8,6 +8,15 @@ import org.junit.jupiter.api.Test;
 
 final class JvmOptionsTest {
     @Test
+    void sizesTheYoungGenerationForTheCoresWithinTheHeap() {
+        assertThat(JvmOptions.computeYoungMb(1000, 8)).isEqualTo(250);
+        assertThat(JvmOptions.computeYoungMb(2600, 1)).isEqualTo(384);
+        assertThat(JvmOptions.computeYoungMb(9216, 10)).isEqualTo(768);
+        assertThat(JvmOptions.computeYoungMb(20_000, 6)).isEqualTo(576);
+        assertThat(JvmOptions.computeYoungMb(24_576, 32)).isEqualTo(1024);
+    }
+
+    @Test
     void sizesTheHeapForTheMachine() {
         assertThat(createFlags(1, 4000, "")).contains("-Xmx2600m");
         assertThat(createFlags(3, 6000, "")).contains("-Xmx1300m");

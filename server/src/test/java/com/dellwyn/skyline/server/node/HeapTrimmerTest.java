@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HeapTrimmerTest {
     private static final long MAX_HEAP_MB = 9216;
 
-    private final HeapTrimmer trimmer = new HeapTrimmer(MAX_HEAP_MB << 20);
+    private final HeapTrimmer trimmer = new HeapTrimmer(MAX_HEAP_MB << 20, 384 << 20);
     private long collectionCount;
     private int collectionsPerSample = 15;
 
@@ -72,7 +72,9 @@ class HeapTrimmerTest {
         assertThat(selectActions(4500, 4000)).containsExactly(NONE);
         assertThat(selectActions(4700, 4200, 4000)).containsExactly(COLLECT, NONE);
         assertThat(selectActions(4900, 4400)).containsExactly(EXPAND);
-        assertThat(selectActions(MAX_HEAP_MB, 4900, 4900, 4900, 4900)).containsExactly(COLLECT, NONE, NONE, SHRINK);
+        assertThat(selectActions(MAX_HEAP_MB, 4900, 4900, 4900, 4900, 4900, 4900, 4900))
+                .as("twice the allocation of the first shrinking")
+                .containsExactly(COLLECT, NONE, NONE, NONE, NONE, NONE, SHRINK);
     }
 
     @Test
@@ -83,7 +85,7 @@ class HeapTrimmerTest {
     @ParameterizedTest
     @CsvSource({"0, 33", "1536, 25", "4608, 10", "20000, 2"})
     void leavesRoomForTheYoungGenerationOfASmallHeap(long oldMb, int expectedPercent) {
-        assertThat(HeapTrimmer.computeMinFreePercent(oldMb << 20)).isEqualTo(expectedPercent);
+        assertThat(trimmer.computeMinFreePercent(oldMb << 20)).isEqualTo(expectedPercent);
     }
 
     @ParameterizedTest
