@@ -82,7 +82,8 @@ final class ReadLoad {
                         query.addAllMinCut(Collections.nCopies(history.getPartitionCount(), 0L));
                         query.setMinCut(result.getPartition(), result.getSequence());
                     });
-            boolean isSampled = queryRandom.nextInt(ONE_SHOT_SAMPLE_INTERVAL) == 0;
+            boolean isSampled =
+                    queryRandom.nextInt(ONE_SHOT_SAMPLE_INTERVAL * RecordedLoad.computeSamplingDivisor(workload)) == 0;
             tasks.startCall(() -> runQuery(query.build(), isSampled));
             Subscribe window = windows.drawOpening(query.build());
             if (isSampled && window.hasLimit()) {

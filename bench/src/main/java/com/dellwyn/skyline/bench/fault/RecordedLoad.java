@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 final class RecordedLoad implements AutoCloseable {
     private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(90);
     private static final int MAX_PENDING_UPDATES = 1_000_000;
+    private static final double MAX_FULLY_SAMPLED_SCALE = 0.2;
     private static final int MARKED_QUERY_COUNT = 12;
     private static final long STALL_CHECK_INTERVAL_MS = 10;
     private static final long MIN_STALL_NS = Duration.ofMillis(100).toNanos();
@@ -59,6 +60,11 @@ final class RecordedLoad implements AutoCloseable {
         reads = new ReadLoad(history, violations, gateways);
         bookings = new BookingLoad(history, violations, gateways, writes);
         feeds = new FeedLoad(history, feed, violations, gateways);
+    }
+
+    /** The oracle's time for an answer grows with the fleet, so a large fleet has this many times fewer sampled answers. */
+    static int computeSamplingDivisor(Workload workload) {
+        return (int) Math.ceil(workload.scale() / MAX_FULLY_SAMPLED_SCALE);
     }
 
     StatusResponse getStatus() {

@@ -41,10 +41,6 @@ final class WatchLoad {
     private static final int MAX_WINDOW_COUNT = 100;
 
     private static final double SAMPLES_PER_KIND_PER_SECOND = 1.5;
-
-    /** The oracle's time for an answer grows with the fleet, so a larger fleet has as many times fewer samples. */
-    private static final double MAX_FULLY_SAMPLED_SCALE = 0.2;
-
     private static final int SAMPLE_ATTEMPT_INTERVAL = 16;
 
     /** Each kind has its own rate, so the rare frames around a fault are sampled as often as the ordinary ones. */
@@ -72,8 +68,7 @@ final class WatchLoad {
         this.violations = violations;
         this.workload = workload;
         generator = new QueryGenerator(workload);
-        double fleetFactor = Math.max(1, workload.scale() / MAX_FULLY_SAMPLED_SCALE);
-        sampleIntervalNs = (long) (1e9 * fleetFactor / SAMPLES_PER_KIND_PER_SECOND);
+        sampleIntervalNs = (long) (1e9 * RecordedLoad.computeSamplingDivisor(workload) / SAMPLES_PER_KIND_PER_SECOND);
     }
 
     void startQueries(SkylineClient client, LoadTasks tasks) {

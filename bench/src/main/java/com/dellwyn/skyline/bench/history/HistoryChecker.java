@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** Checks a complete history against the guarantees. It uses only what clients can observe. */
@@ -26,10 +27,10 @@ public final class HistoryChecker {
 
     /** Returns the histories of the trucks that have a violation. */
     public List<TruckHistory> checkHistory() {
-        List<TruckHistory> failedTrucks = checkTrucks();
+        CompletableFuture<List<TruckHistory>> failedTrucks = CompletableFuture.supplyAsync(this::checkTrucks);
         new AnswerCheck(feed, violations, history.getPartitionCount()).checkAnswers(history);
         history.queries.parallelStream().forEach(frameCheck::checkQuery);
-        return failedTrucks;
+        return failedTrucks.join();
     }
 
     public long countHandoffs() {
@@ -37,8 +38,12 @@ public final class HistoryChecker {
     }
 
     private List<TruckHistory> checkTrucks() {
-        Map<String, List<Write>> writes = history.writes.stream()
-                .collect(Collectors.groupingBy(write -> write.parseUpdate().getTruckId()));
+        Map<String, List<Write>> writes = List.copyOf(history.writes).parallelStream()
+                .map(write -> Map.entry(write.parseUpdate().getTruckId(), write))
+                .toList()
+                .stream()
+                .collect(Collectors.groupingBy(
+                        Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
         Map<String, List<Read>> reads = history.reads.stream().collect(Collectors.groupingBy(Read::truckId));
         Map<String, List<HoldCall>> holdCalls =
                 history.holdCalls.stream().collect(Collectors.groupingBy(HoldCall::truckId));
