@@ -332,6 +332,10 @@ public final class UpdateWriter implements AutoCloseable {
             long timeoutNanos = computeTimeoutNanos(updates, timeoutCount);
             UpdateResponse response = gateways.callGateway(gateway, timeoutNanos, stub -> stub.applyUpdates(request));
             if (response.getResultsCount() == request.getUpdatesCount()) {
+                if (response.getResultsList().stream()
+                        .anyMatch(result -> result.getError().getCode().equals(Status.Code.UNAVAILABLE.name()))) {
+                    gateway.needsCutOffCheck = true;
+                }
                 return response.getResultsList();
             }
             error = Failures.toError(Status.INTERNAL.withDescription(gateway.url + " returned "
