@@ -40,6 +40,11 @@ final class CoordinatorLink {
 
     private static final long LAG_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** A node that has failed gets sources back once all its zones have kept up for this long, or at the maximum after its return. */
+    private static final long PROBATION_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long MAX_PROBATION_NS = TimeUnit.SECONDS.toNanos(60);
+
     /** Covers the messages that arrive while a request passes through two busy threads, or the stream falls behind. */
     private static final int PREFETCHED_MESSAGE_COUNT = 256;
 
@@ -64,6 +69,9 @@ final class CoordinatorLink {
     private boolean hasFailed;
     private long failureNs;
     private boolean isFailureConfirmed;
+    private boolean isOnProbation;
+    private long returnNs;
+    private long lastLagNs;
     private boolean isSendScheduled;
     private long nextKey = 1;
     private long idleNanos;
@@ -91,6 +99,14 @@ final class CoordinatorLink {
      */
     boolean isFailureConfirmed() {
         return isFailureConfirmed;
+    }
+
+    /**
+     * Returns whether the node has returned from a failure, and still loads zones or falls behind in some. A zone that is
+     * level there would soon be late again, because a new process also compiles its code and rebuilds its engines.
+     */
+    boolean isOnProbation() {
+        return isOnProbation;
     }
 
     /** Returns the zones that have answered an opening of this link. The caller must not modify the map. */
@@ -189,6 +205,9 @@ final class CoordinatorLink {
             isFailureConfirmed = true;
             router.invalidateRoutes();
         }
+        if (isOnProbation) {
+            reviewProbation(services.getMonotonicNs());
+        }
         lagCheckNs += elapsedNanos;
         if (lagCheckNs >= LAG_CHECK_INTERVAL_NS + getAgeAllowanceNs() / 2) {
             lagCheckNs = 0;
@@ -246,6 +265,14 @@ final class CoordinatorLink {
         disconnect();
         hasFailed = true;
         List.copyOf(openings.values()).forEach(router::onOpeningLost);
+    }
+
+    private void reviewProbation(long nowNs) {
+        if (!progressByZone.keySet().containsAll(windows.keySet())
+                || zones.values().stream().anyMatch(ZoneProgress::isBehind)) {
+            lastLagNs = nowNs;
+        }
+        isOnProbation = nowNs - lastLagNs < PROBATION_NS && nowNs - returnNs < MAX_PROBATION_NS;
     }
 
     /** The write ends this stream if it is half-open, so a healthy or idle cluster needs no keep-alive messages. */
@@ -437,6 +464,9 @@ final class CoordinatorLink {
                 LOGGER.info("The coordinator on node {} answers again", nodeId);
                 hasFailed = false;
                 isFailureConfirmed = false;
+                isOnProbation = true;
+                returnNs = services.getMonotonicNs();
+                lastLagNs = returnNs;
                 router.invalidateRoutes();
             }
             if (message.getFramesCount() == 0 && nodeId != services.nodeId()) {

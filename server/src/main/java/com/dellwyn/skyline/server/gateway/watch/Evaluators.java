@@ -65,13 +65,13 @@ final class Evaluators {
         return links.isEmpty() ? null : links.getFirst();
     }
 
-    /** Returns an evaluator that {@link #isCurrent}, the preferred one if possible, or null. */
+    /** Returns an evaluator that {@link #isCurrent}, or null. It is the preferred one if possible, unless that is on probation. */
     @Nullable
     CoordinatorLink findCurrentLink() {
-        CoordinatorLink preferred = findPreferredLink();
-        return preferred != null && isCurrent(preferred)
-                ? preferred
-                : links.stream().filter(this::isCurrent).findFirst().orElse(null);
+        return links.stream()
+                .filter(this::isCurrent)
+                .min(Comparator.comparing(CoordinatorLink::isOnProbation))
+                .orElse(null);
     }
 
     /**

@@ -237,6 +237,7 @@ final class QueryRouter {
         }
         boolean isDue = query.relocationStartNs.isPresent()
                 || (!shadow.progress.isOnProbation(nowNs)
+                        && !shadow.link.isOnProbation()
                         && (shadow.link == evaluators.findPreferredLink() || nowNs - query.swapDueNs >= 0));
         return isDue
                 && source.isStreaming

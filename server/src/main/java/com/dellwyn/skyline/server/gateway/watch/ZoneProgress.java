@@ -37,16 +37,14 @@ final class ZoneProgress {
     /** How long an evaluator must keep up before queries return to it from one that does too. */
     private static final long PROBATION_NS = TimeUnit.SECONDS.toNanos(5);
 
-    /** An evaluator is overloaded once it has fallen behind this often, each time within {@link #OVERLOAD_RETENTION_NS} of the last. */
+    /**
+     * An evaluator is overloaded once it has fallen behind this often, each time within {@link #OVERLOAD_RETENTION_NS} of the last.
+     * No query leaves for it then: two overloaded evaluators overtake each other all the time, and promotions add to their load.
+     */
     private static final int OVERLOAD_LAG_COUNT = 3;
 
-    private static final long OVERLOAD_RETENTION_NS = TimeUnit.SECONDS.toNanos(30);
-
-    /**
-     * How long an evaluator must stay behind an overloaded one before it counts as lagging. Two overloaded evaluators overtake each
-     * other all the time, and promotions between them add to the load.
-     */
-    private static final long OVERLOAD_LAG_NS = TimeUnit.SECONDS.toNanos(5);
+    /** Exceeds two ticks of an overloaded zone. With more, the lags of one fault would delay the failover of the next. */
+    private static final long OVERLOAD_RETENTION_NS = TimeUnit.SECONDS.toNanos(5);
 
     /** A cut, and while it is recent the frame that has led to it. */
     static final class ReceivedCut {
@@ -97,7 +95,6 @@ final class ZoneProgress {
     private final List<ReceivedCut> cuts = new ArrayList<>();
 
     private boolean isBehind;
-    private long firstBehindNs;
     private long lastBehindNs;
     private int lagCount;
     private boolean isLagging;
@@ -171,20 +168,23 @@ final class ZoneProgress {
         if (isBehind) {
             if (!wasBehind) {
                 lagCount = nowNs - lastBehindNs < OVERLOAD_RETENTION_NS ? lagCount + 1 : 1;
-                firstBehindNs = nowNs;
             }
             lastBehindNs = nowNs;
             probationEndNs = nowNs + PROBATION_NS;
         }
-        isLagging = isBehind
-                && (nowNs - firstBehindNs >= OVERLOAD_LAG_NS
-                        || evaluators.stream().anyMatch(other -> !other.isOverloaded(nowNs) && isBehind(other, nowNs)));
+        isLagging =
+                isBehind && evaluators.stream().anyMatch(other -> !other.isOverloaded(nowNs) && isBehind(other, nowNs));
         return isLagging != wasLagging;
     }
 
     /** Returns whether the queries should leave for another evaluator of the zone, which is ahead. */
     boolean isLagging() {
         return isLagging;
+    }
+
+    /** Returns whether another evaluator is ahead, even if that is overloaded. */
+    boolean isBehind() {
+        return isBehind;
     }
 
     boolean isOnProbation(long nowNs) {

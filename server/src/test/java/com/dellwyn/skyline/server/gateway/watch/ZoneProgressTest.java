@@ -56,6 +56,19 @@ class ZoneProgressTest {
         assertThat(second.isLagging()).isTrue();
     }
 
+    @Test
+    void reportsALagSoonAfterTheOtherEvaluatorHasRecoveredInSteps() {
+        for (int round = 0; round < 3; round++) {
+            runTicks(500, evaluators);
+            runTicks(400, List.of(second));
+        }
+        runTicks(6_000, evaluators);
+
+        runTicks(400, List.of(first));
+
+        assertThat(second.isLagging()).isTrue();
+    }
+
     private void alternateEvaluators() {
         runTicks(TICK_MS, evaluators);
         for (int round = 0; round < 3; round++) {
