@@ -12,7 +12,10 @@ public interface Liveness {
      */
     boolean isUnreachable(int nodeId);
 
-    /** The same, but for the next 3 s only the response to a ping counts, which also finds a loss in the direction of the peer. */
+    /**
+     * The same after half of the timeout, for a caller that has other evidence. For the next 3 s only the response to a ping
+     * counts, which also finds a loss in the direction of the peer.
+     */
     default boolean isUnresponsive(int nodeId) {
         return isUnreachable(nodeId);
     }

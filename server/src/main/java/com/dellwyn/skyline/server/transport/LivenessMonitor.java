@@ -54,10 +54,7 @@ final class LivenessMonitor implements Liveness {
     @Override
     public boolean isUnresponsive(int nodeId) {
         MonitoredPeer peer = peers.get(nodeId);
-        if (peer != null) {
-            peer.requireEchoes();
-        }
-        return isUnreachable(nodeId);
+        return (peer != null && peer.pollUnresponsive()) | isUnreachable(nodeId);
     }
 
     @Override

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The failure detector of one peer. Its clock is the sum of the intervals passed to {@link #advanceClock}. Confined to
- * its executor, except for {@link #recordMessage}, {@link #requireEchoes} and {@link #pollUnreachable}.
+ * its executor, except for {@link #recordMessage}, {@link #pollUnresponsive} and {@link #pollUnreachable}.
  *
  * <pre>
  * reachable -> unreachable   no message follows a ping within the timeout, or a new ping stream fails
@@ -39,6 +39,7 @@ final class MonitoredPeer {
     private volatile boolean hasNewMessage;
     private volatile boolean hasNewPoll;
     private volatile boolean isUnreachable;
+    private volatile boolean isPingLate;
     private @Nullable PingStream stream;
     private boolean isPingPending;
     private volatile long clockMs;
@@ -59,8 +60,10 @@ final class MonitoredPeer {
         }
     }
 
-    void requireEchoes() {
+    /** Returns whether a ping has been unanswered for half of its timeout. Only their responses count for a while. */
+    boolean pollUnresponsive() {
         echoesRequiredUntilMs = clockMs + EXPIRY_MS;
+        return !hasNewMessage && isPingLate;
     }
 
     boolean pollUnreachable() {
@@ -78,6 +81,7 @@ final class MonitoredPeer {
             lastPollMs = clockMs;
         }
         consumeMessage();
+        isPingLate = isPingPending && clockMs - pingTimeMs >= pingTimeout.getTimeoutMs(clockMs) / 2;
         if (isPingPending && clockMs - pingTimeMs >= pingTimeout.getTimeoutMs(clockMs)) {
             markUnreachable("no response to a ping");
             if (clockMs - pingTimeMs >= STREAM_TIMEOUT_MS) {
@@ -130,6 +134,7 @@ final class MonitoredPeer {
             isUnreachable = false;
             LOG.info("Node {} is reachable again", nodeId);
         }
+        isPingLate = false;
         hasNewMessage = false;
         lastMessageMs = clockMs;
         if (isPingPending) {

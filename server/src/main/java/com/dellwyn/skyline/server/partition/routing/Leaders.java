@@ -45,7 +45,7 @@ public final class Leaders {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
     private static final long UNREACHABLE_NANOS = Duration.ofMillis(2_500).toNanos();
 
-    private static final long CUT_OFF_NANOS = Duration.ofMillis(600).toNanos();
+    private static final long CUT_OFF_NANOS = Duration.ofMillis(400).toNanos();
 
     /** Reports further apart than this are not evidence of one outage. */
     private static final long REPORT_GAP_NANOS = Duration.ofMillis(1_500).toNanos();

@@ -104,6 +104,11 @@ public final class SequenceConfirmer {
                     .toList();
             if (runtime.getMonotonicNs() - startNanos > leaders.getSlowBatchNanos()) {
                 partitions.forEach(leaders::reportDelay);
+                // An isolated node claims its own partitions for longer, and the gateway's clients wait for this
+                // result.
+                if (partitions.stream().anyMatch(leaders::isCutOff)) {
+                    break;
+                }
             }
             if (partitions.stream()
                     .allMatch(partition -> leaders.isCutOff(partition) || leaders.isUnreachable(partition))) {
