@@ -10,7 +10,7 @@ import com.dellwyn.skyline.server.proto.CpuState;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.BoundedSender;
-import com.dellwyn.skyline.server.transport.Liveness;
+import com.dellwyn.skyline.server.transport.PeerHealth;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
 
     private final NodeRuntime runtime;
     private final Supplier<ClusterView> views;
-    private final Liveness liveness;
+    private final PeerHealth health;
     private final Supplier<List<Backlog>> zoneBacklogs;
     private final Supplier<List<Backlog>> partitionBacklogs;
     private final BytePool budget;
@@ -56,12 +56,12 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     public BacklogReporter(
             NodeRuntime runtime,
             Supplier<ClusterView> views,
-            Liveness liveness,
+            PeerHealth health,
             Supplier<List<Backlog>> zoneBacklogs,
             Supplier<List<Backlog>> partitionBacklogs) {
         this.runtime = runtime;
         this.views = views;
-        this.liveness = liveness;
+        this.health = health;
         this.zoneBacklogs = zoneBacklogs;
         this.partitionBacklogs = partitionBacklogs;
         budget = BoundedSender.createPool(runtime.getMaxHeapBytes());
@@ -160,7 +160,7 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     /** It starts pings, so it is called only during a backlog. */
     private boolean isFailingOver() {
         long nowNs = runtime.getMonotonicNs();
-        if (views.get().listEngineNodeIds().stream().anyMatch(liveness::isUnreachable)) {
+        if (views.get().listEngineNodeIds().stream().anyMatch(health::isUnreachable)) {
             failoverEndNs = nowNs + FAILOVER_DURATION_NS;
         }
         return nowNs - failoverEndNs < 0;

@@ -118,7 +118,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         backlogs = resources.addResource(new BacklogReporter(
                 runtime,
                 views,
-                channels.getLiveness(),
+                channels.getPeerHealth(),
                 coordinatorRole == null ? List::of : coordinatorRole::measureBacklogs,
                 candidateRole::measureBacklogs));
         services.add(backlogs);

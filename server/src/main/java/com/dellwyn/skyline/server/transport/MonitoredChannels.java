@@ -11,14 +11,14 @@ import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 
-/** Adds a node's {@link Liveness} to its channels. Every peer must serve {@link LivenessService}. */
+/** Adds a node's {@link PeerHealth} to its channels. Every peer must serve {@link LivenessService}. */
 public final class MonitoredChannels implements PeerChannels, AutoCloseable {
     private final PeerChannels channels;
-    private final LivenessMonitor monitor;
+    private final PeerHealthMonitor monitor;
 
     public MonitoredChannels(PeerChannels channels, NodeRuntime runtime) {
         this.channels = channels;
-        monitor = new LivenessMonitor(channels, runtime);
+        monitor = new PeerHealthMonitor(channels, runtime);
     }
 
     @Override
@@ -27,7 +27,7 @@ public final class MonitoredChannels implements PeerChannels, AutoCloseable {
     }
 
     @Override
-    public Liveness getLiveness() {
+    public PeerHealth getPeerHealth() {
         return monitor;
     }
 
@@ -36,7 +36,7 @@ public final class MonitoredChannels implements PeerChannels, AutoCloseable {
         monitor.close();
     }
 
-    private record ResponseRecorder(int nodeId, Liveness liveness) implements ClientInterceptor {
+    private record ResponseRecorder(int nodeId, PeerHealth health) implements ClientInterceptor {
         @Override
         public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
             return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
@@ -46,7 +46,7 @@ public final class MonitoredChannels implements PeerChannels, AutoCloseable {
                             new SimpleForwardingClientCallListener<>(listener) {
                                 @Override
                                 public void onMessage(R response) {
-                                    liveness.recordMessage(nodeId);
+                                    health.recordMessage(nodeId);
                                     super.onMessage(response);
                                 }
                             },

@@ -27,7 +27,7 @@ public interface PeerChannels {
     Channel getChannel(int nodeId, Lane lane);
 
     /** Returns the failure detector of these channels. Without {@link MonitoredChannels} it reports no failure. */
-    default Liveness getLiveness() {
+    default PeerHealth getPeerHealth() {
         return _ -> false;
     }
 }

@@ -12,9 +12,9 @@ import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
-import com.dellwyn.skyline.server.transport.Liveness;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
+import com.dellwyn.skyline.server.transport.PeerHealth;
 import com.google.common.reflect.Reflection;
 import io.grpc.BindableService;
 import io.grpc.Channel;
@@ -161,7 +161,7 @@ final class GatewayFixture implements AutoCloseable {
                     }
 
                     @Override
-                    public Liveness getLiveness() {
+                    public PeerHealth getPeerHealth() {
                         return nodeId -> nodeId < coordinators.size()
                                 ? coordinators.get(nodeId).isSilent
                                 : nodeId == unreachableNodeId;

@@ -83,7 +83,7 @@ final class CoordinatorLink {
         this.router = router;
         this.services = services;
         this.eventLoop = eventLoop;
-        hasFailed = services.channels().getLiveness().isUnreachable(nodeId);
+        hasFailed = services.channels().getPeerHealth().isUnreachable(nodeId);
         failureNs = services.getMonotonicNs();
         connect();
     }
@@ -192,7 +192,7 @@ final class CoordinatorLink {
     /** Detects failures, reconnects, and expires window slots. */
     void maintain(long elapsedNanos) {
         idleNanos = openings.isEmpty() ? idleNanos + elapsedNanos : 0;
-        if (services.channels().getLiveness().isUnreachable(nodeId)) {
+        if (services.channels().getPeerHealth().isUnreachable(nodeId)) {
             if (stream != null) {
                 fail(Status.DEADLINE_EXCEEDED.withDescription("the node is unreachable"));
             }

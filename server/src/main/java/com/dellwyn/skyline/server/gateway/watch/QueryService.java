@@ -187,7 +187,7 @@ public final class QueryService implements AutoCloseable {
                 .map(view::getReplicaNodeIds)
                 .allMatch(nodeIds -> {
                     List<Integer> unreachableIds = nodeIds.stream()
-                            .filter(services.channels().getLiveness()::isUnreachable)
+                            .filter(services.channels().getPeerHealth()::isUnreachable)
                             .toList();
                     return 2 * unreachableIds.size() <= nodeIds.size()
                             && unreachableIds.stream().allMatch(view::isNodeDown);

@@ -126,7 +126,7 @@ public final class FeedReader {
                 if (exception.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
                     slowNodeIds.add(nodeId);
                     // Polls every replica, so that the monitor knows the next one when its attempt ends.
-                    nodeIds.stream().filter(peers::isUnreachable).forEach(slowNodeIds::remove);
+                    nodeIds.stream().filter(peers.getHealth()::isUnreachable).forEach(slowNodeIds::remove);
                 }
                 leaders.reportFailure(partition, nodeId);
                 continue;

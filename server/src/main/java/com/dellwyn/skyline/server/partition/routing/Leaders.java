@@ -86,7 +86,7 @@ public final class Leaders {
 
     /** Returns {@code baseTimeout}, or more if the link to a replica of {@code partition} is slow. */
     public Duration scaleTimeout(Duration baseTimeout, int partition) {
-        return peers.getRoundTrips().scaleTimeout(baseTimeout, views.get().getReplicaNodeIds(partition));
+        return peers.getHealth().scaleTimeout(baseTimeout, views.get().getReplicaNodeIds(partition));
     }
 
     /** Returns whether no replica has claimed to lead {@code partition} for much longer than an election takes. */
@@ -103,7 +103,8 @@ public final class Leaders {
         }
         List<Integer> nodeIds = views.get().getReplicaNodeIds(partition);
         // The first call starts the pings.
-        long silentCount = nodeIds.stream().filter(peers::isUnresponsive).count();
+        long silentCount =
+                nodeIds.stream().filter(peers.getHealth()::isUnresponsive).count();
         return 2 * silentCount > nodeIds.size() && unclaimedNanos > CUT_OFF_NANOS;
     }
 
@@ -114,7 +115,7 @@ public final class Leaders {
         return leadership.isSuspected && nowNanos - leadership.lastReportNanos < REPORT_GAP_NANOS
                 ? nowNanos
                         - leadership.firstReportNanos
-                        - peers.getRoundTrips().getExcessNanos(views.get().getReplicaNodeIds(partition))
+                        - peers.getHealth().getExcessRoundTripNanos(views.get().getReplicaNodeIds(partition))
                 : 0;
     }
 
@@ -242,10 +243,10 @@ public final class Leaders {
             nextPollNanosByNode.put(nodeId, nowNanos + delayNanos);
         }
         if (claims.isEmpty()) {
-            peers.getRoundTrips().recordFailure(nodeId);
+            peers.getHealth().recordFailedCall(nodeId);
             return;
         }
-        peers.getRoundTrips().recordResponse(nodeId, startNanos, nowNanos);
+        peers.getHealth().recordRoundTrip(nodeId, startNanos, nowNanos);
         claims.get().getTermsMap().forEach((partition, term) -> {
             Leadership leadership = leaderships.computeIfAbsent(partition, _ -> new Leadership());
             if (term >= leadership.term) {

@@ -44,7 +44,7 @@ final class OwnerSearch {
             if (missingIds.isEmpty() || slowNodeIds.isEmpty()) {
                 callback.accept(owners);
             } else {
-                Duration timeout = peers.getRoundTrips().scaleTimeout(SLOW_NODE_TIMEOUT, slowNodeIds);
+                Duration timeout = peers.getHealth().scaleTimeout(SLOW_NODE_TIMEOUT, slowNodeIds);
                 askNodes(slowNodeIds, missingIds, timeout, owners, _ -> callback.accept(owners));
             }
         });
@@ -64,7 +64,7 @@ final class OwnerSearch {
 
         for (int nodeId : nodeIds) {
             peers.<FindOwnersResponse>startCall(nodeId, timeout, stub -> stub.findOwners(request), response -> {
-                if (response.isEmpty() && !peers.isUnreachable(nodeId)) {
+                if (response.isEmpty() && !peers.getHealth().isUnreachable(nodeId)) {
                     slowNodeIds.add(nodeId);
                 }
                 for (Ownership truck :

@@ -4,9 +4,9 @@ import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc.PartitionsBlockingStub;
 import com.dellwyn.skyline.server.proto.partition.WallTimeRequest;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
-import com.dellwyn.skyline.server.transport.Liveness;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
+import com.dellwyn.skyline.server.transport.PeerHealth;
 import com.google.common.util.concurrent.FutureCallback;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -18,11 +18,10 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Stubs for the partition service of each node, and the round trips to them. */
+/** Stubs for the partition service of each node. */
 public final class Peers {
     private final NodeRuntime runtime;
     private final PeerChannels channels;
-    private final RoundTrips roundTrips = new RoundTrips();
 
     public Peers(PeerChannels channels, NodeRuntime runtime) {
         this.runtime = runtime;
@@ -38,18 +37,8 @@ public final class Peers {
                 .withDeadline(runtime.createDeadline(timeout));
     }
 
-    RoundTrips getRoundTrips() {
-        return roundTrips;
-    }
-
-    /** See {@link Liveness#isUnreachable}. */
-    boolean isUnreachable(int nodeId) {
-        return channels.getLiveness().isUnreachable(nodeId);
-    }
-
-    /** See {@link Liveness#isUnresponsive}. */
-    boolean isUnresponsive(int nodeId) {
-        return channels.getLiveness().isUnresponsive(nodeId);
+    PeerHealth getHealth() {
+        return channels.getPeerHealth();
     }
 
     PartitionsGrpc.PartitionsStub createUpdateStub(int nodeId) {

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,18 +16,19 @@ import java.util.concurrent.ScheduledExecutorService;
  * Runs the failure detectors of the peers that some role polls, on a thread of its own. Only an unanswered ping counts
  * against a peer, so the limit on pings can delay a verdict but never cause one. See journal/liveness.md.
  */
-final class LivenessMonitor implements Liveness {
+final class PeerHealthMonitor implements PeerHealth {
     static final Duration PERIOD = Duration.ofMillis(100);
     static final int MAX_PINGS_PER_PERIOD = 10;
 
     private final PeerChannels channels;
     private final NodeRuntime runtime;
+    private final RoundTrips roundTrips = new RoundTrips();
     private final ScheduledExecutorService executor;
     private final Map<Integer, MonitoredPeer> peers = new ConcurrentHashMap<>();
     /** The same peers, the least recently pinged first. Confined to the executor, whose timer runs unless it is empty. */
     private final SequencedMap<Integer, MonitoredPeer> pingOrder = new LinkedHashMap<>();
 
-    LivenessMonitor(PeerChannels channels, NodeRuntime runtime) {
+    PeerHealthMonitor(PeerChannels channels, NodeRuntime runtime) {
         this.channels = channels;
         this.runtime = runtime;
         executor = runtime.createUrgentScheduler("liveness");
@@ -54,7 +56,8 @@ final class LivenessMonitor implements Liveness {
     @Override
     public boolean isUnresponsive(int nodeId) {
         MonitoredPeer peer = peers.get(nodeId);
-        return (peer != null && peer.pollUnresponsive()) | isUnreachable(nodeId);
+        boolean isPingLate = peer != null && peer.pollUnresponsive();
+        return isUnreachable(nodeId) || isPingLate;
     }
 
     @Override
@@ -63,6 +66,26 @@ final class LivenessMonitor implements Liveness {
         if (peer != null) {
             peer.recordMessage();
         }
+    }
+
+    @Override
+    public void recordRoundTrip(int nodeId, long startNanos, long endNanos) {
+        roundTrips.recordResponse(nodeId, startNanos, endNanos);
+    }
+
+    @Override
+    public void recordFailedCall(int nodeId) {
+        roundTrips.recordFailure(nodeId);
+    }
+
+    @Override
+    public long getExcessRoundTripNanos(Collection<Integer> nodeIds) {
+        return roundTrips.getExcessNanos(nodeIds);
+    }
+
+    @Override
+    public Duration scaleTimeout(Duration baseTimeout, Collection<Integer> nodeIds) {
+        return roundTrips.scaleTimeout(baseTimeout, nodeIds);
     }
 
     void close() {

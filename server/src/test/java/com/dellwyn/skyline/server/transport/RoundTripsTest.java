@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.server.partition.routing;
+package com.dellwyn.skyline.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.server.partition.routing;
+package com.dellwyn.skyline.server.transport;
 
 import java.time.Duration;
 import java.util.Collection;
@@ -17,7 +17,6 @@ final class RoundTrips {
 
     private final Map<Integer, Estimate> estimatesByNode = new ConcurrentHashMap<>();
 
-    /** Records a call that {@code nodeId} answers without waiting for anything. */
     void recordResponse(int nodeId, long startNanos, long endNanos) {
         long sampleNanos = endNanos - startNanos;
         estimatesByNode.merge(nodeId, new Estimate(0, sampleNanos, endNanos), (last, _) -> {
@@ -32,7 +31,6 @@ final class RoundTrips {
         });
     }
 
-    /** A node that has failed or fallen silent extends no timeout. */
     void recordFailure(int nodeId) {
         estimatesByNode.remove(nodeId);
     }
@@ -49,7 +47,6 @@ final class RoundTrips {
         return excessNanos;
     }
 
-    /** Returns the timeout for a request that involves {@code nodeIds}, and has {@code baseTimeout} on fast links. */
     Duration scaleTimeout(Duration baseTimeout, Collection<Integer> nodeIds) {
         double excessRatio = (double) getExcessNanos(nodeIds) / BASE_ROUND_TRIP.toNanos();
         return baseTimeout.plusNanos((long) (baseTimeout.toNanos() * excessRatio));

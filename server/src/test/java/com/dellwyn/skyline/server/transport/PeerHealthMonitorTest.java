@@ -12,14 +12,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class LivenessMonitorTest {
+class PeerHealthMonitorTest {
     private static final int PEER_ID = 2;
     private static final Duration DETECTION_TIME = Duration.ofMillis(1_100);
 
     private final Simulation simulation = new Simulation(1);
     private final SimulatedNetwork network = new SimulatedNetwork(simulation);
     private final SimulatedProcess process = new SimulatedProcess(simulation, 1);
-    private final Liveness liveness = new LivenessMonitor(network.createChannels(process), process);
+    private final PeerHealth health = new PeerHealthMonitor(network.createChannels(process), process);
     private final SimulatedProcess peer = startPeer(PEER_ID);
     private int pingCount;
 
@@ -88,7 +88,7 @@ class LivenessMonitorTest {
     void sendsNoPingsToAPeerThatSendsMessagesOrIsNoLongerPolled() {
         pingCount = 0;
         for (int step = 0; step < 50; step++) {
-            liveness.recordMessage(PEER_ID);
+            health.recordMessage(PEER_ID);
             assertThat(isReportedWithin(Duration.ofMillis(100))).isFalse();
         }
         assertThat(pingCount).isZero();
@@ -105,11 +105,11 @@ class LivenessMonitorTest {
         pingCount = 0;
         peer.setPaused(true);
         for (int second = 0; second < 12; second++) {
-            assertThat(nodeIds).noneMatch(liveness::isUnreachable);
-            var _ = liveness.isUnreachable(PEER_ID);
+            assertThat(nodeIds).noneMatch(health::isUnreachable);
+            var _ = health.isUnreachable(PEER_ID);
             simulation.runFor(Duration.ofSeconds(1));
         }
-        assertThat(liveness.isUnreachable(PEER_ID)).isTrue();
+        assertThat(health.isUnreachable(PEER_ID)).isTrue();
         assertThat(pingCount).isLessThanOrEqualTo(1_210);
     }
 
@@ -120,10 +120,10 @@ class LivenessMonitorTest {
     }
 
     private boolean isReportedWithin(Duration timeout) {
-        return simulation.runUntil(() -> liveness.isUnreachable(PEER_ID), timeout);
+        return simulation.runUntil(() -> health.isUnreachable(PEER_ID), timeout);
     }
 
     private boolean isClearedWithin(Duration timeout) {
-        return simulation.runUntil(() -> !liveness.isUnreachable(PEER_ID), timeout);
+        return simulation.runUntil(() -> !health.isUnreachable(PEER_ID), timeout);
     }
 }
