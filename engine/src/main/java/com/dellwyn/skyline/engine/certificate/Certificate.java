@@ -264,12 +264,6 @@ public final class Certificate {
         return tiles.decideCurves(data, start + HEADER_SIZE, capacity, count, lanes);
     }
 
-    /** Returns the verdicts of the rival at {@code index} of the list for the projected {@code tiles}. */
-    public int classifyRival(TileBlock tiles, int index) {
-        int offset = start + HEADER_SIZE + index;
-        return tiles.decideCurve(data[offset], data[offset + capacity], data[offset + 2 * capacity]);
-    }
-
     /** Starts an empty certificate, which is complete until {@link #markPartial}. */
     void reset(long criteria, Ball ball, boolean isPart, float margin, int expectedRivalCount) {
         resize(computeSize(expectedRivalCount + 1));

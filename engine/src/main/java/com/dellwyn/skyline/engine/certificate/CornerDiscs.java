@@ -13,13 +13,12 @@ final class CornerDiscs {
     /** Added to a squared radius. It covers the rounding to centimetres at a distant pickup, for a truck that is near a corner. */
     private static final float SQUARED_MARGIN = 3e-8f;
 
-    /** Up to this chord between two trucks, the difference of their squared chords to a corner errs by less than SQUARED_MARGIN. */
-    private static final float MAX_QUICK_TEST_CHORD = 0.02f;
-
+    private final Area area;
     private final Ball[] corners = new Ball[Area.CORNER_COUNT];
     private final float[] radii = new float[Area.CORNER_COUNT];
 
     CornerDiscs(Area area) {
+        this.area = area;
         for (int index = 0; index < Area.CORNER_COUNT; index++) {
             Direction corner = area.getCorner(index);
             corners[index] = Ball.encloseDirection(corner);
@@ -33,22 +32,9 @@ final class CornerDiscs {
         }
     }
 
-    /** Returns whether {@code rival} meets a disc of {@code truck}. It may centre the discs on that. */
-    boolean mayMeet(Ball truck, Ball rival) {
-        // Nearly every rival of a truck inside the zone is nearer to some corner, which takes no square root to show.
-        float dx = rival.x() - truck.x();
-        float dy = rival.y() - truck.y();
-        float dz = rival.z() - truck.z();
-        float middle = dx * (rival.x() + truck.x()) + dy * (rival.y() + truck.y()) + dz * (rival.z() + truck.z());
-        int signs = 0;
-        for (Ball corner : corners) {
-            signs |= Float.floatToRawIntBits(middle - 2 * (dx * corner.x() + dy * corner.y() + dz * corner.z()));
-        }
-        if (signs < 0 && Math.abs(dx) + Math.abs(dy) + Math.abs(dz) < MAX_QUICK_TEST_CHORD) {
-            return true;
-        }
-        centreOn(truck);
-        return mayMeet(rival);
+    /** Returns whether the centre of {@code rival} is in the zone. It then meets a disc of every truck. */
+    boolean isInZone(Ball rival) {
+        return area.measureDepth(rival.x(), rival.y(), rival.z()) >= 0;
     }
 
     boolean mayMeet(Ball rival) {

@@ -222,6 +222,10 @@ final class Recertifier {
             int rivalSlot, CertifiedFleet.@Nullable Previous previous, boolean mayEnter, Listener listener) {
         boolean mayLeave = previous != null && previous.isListed();
         Ball ball = trucks.getBall(rivalSlot);
+        long rivalCriteria = trucks.getCriteria(rivalSlot);
+        Ball previousBall = previous == null ? ball : previous.ball();
+        long previousCriteria = previous == null ? rivalCriteria : previous.criteria();
+        boolean isInZone = cornerDiscs.isInZone(ball) && cornerDiscs.isInZone(previousBall);
         for (int position = 0; position < hits.size(); position++) {
             if (position % Prefetcher.GROUP_SIZE == 0) {
                 trucks.prefetchRows(prefetcher, hits, position);
@@ -230,16 +234,26 @@ final class Recertifier {
             if (fleet.isChanged.get(slot)) {
                 continue;
             }
+            long criteria = trucks.getCriteria(slot);
+            boolean wasNoWorse = previous != null & Criteria.isNoWorse(previousCriteria, criteria);
+            boolean enters = mayEnter & Criteria.isNoWorse(rivalCriteria, criteria);
+            if (!(wasNoWorse | enters)) {
+                continue;
+            }
             if (fleet.isWatching.get(slot)) {
                 Ball watcher = trucks.getBall(slot);
-                if ((mayEnter && fleet.watchBounds.mayMeet(slot, watcher, ball))
-                        || (previous != null && fleet.watchBounds.mayMeet(slot, watcher, previous.ball()))) {
+                if ((enters && fleet.watchBounds.mayMeet(slot, watcher, ball))
+                        || (wasNoWorse && fleet.watchBounds.mayMeet(slot, watcher, previousBall))) {
                     listener.onWatchedRivalChanged(slot, rivalSlot);
                 }
-            } else if ((mayLeave || mayEnter) && fleet.isComplete(slot)) {
-                boolean leaves = previous != null && mayLeave && mayMatter(previous.criteria(), previous.ball(), slot);
-                boolean enters = mayEnter && mayMatter(trucks.getCriteria(rivalSlot), ball, slot);
-                if (leaves || enters) {
+            } else if (fleet.isComplete(slot)) {
+                boolean leaves = mayLeave & wasNoWorse;
+                if (!isInZone) {
+                    cornerDiscs.centreOn(trucks.getBall(slot));
+                    leaves &= cornerDiscs.mayMeet(previousBall);
+                    enters &= cornerDiscs.mayMeet(ball);
+                }
+                if (leaves | enters) {
                     firedCount++;
                     openEvents.addEvent(slot, rivalSlot, leaves, enters);
                 }
@@ -248,10 +262,29 @@ final class Recertifier {
         hits.clear();
     }
 
-    /** Returns whether the certificate of {@code slot} may list a rival. */
-    private boolean mayMatter(long rivalCriteria, Ball rival, int slot) {
-        return Criteria.isNoWorse(rivalCriteria, trucks.getCriteria(slot))
-                && cornerDiscs.mayMeet(trucks.getBall(slot), rival);
+    /** Returns whether the certificate {@link #before} may list the truck in {@code rivalSlot}. */
+    private boolean mayMatter(int rivalSlot, int slot) {
+        if (!trucks.contains(rivalSlot) || !Criteria.isNoWorse(trucks.getCriteria(rivalSlot), before.getCriteria())) {
+            return false;
+        }
+        Ball rival = trucks.getBall(rivalSlot);
+        if (cornerDiscs.isInZone(rival)) {
+            return true;
+        }
+        cornerDiscs.centreOn(trucks.getBall(slot));
+        return cornerDiscs.mayMeet(rival);
+    }
+
+    /** Prepares {@link #applyEvents} for the group that starts at {@code position} of {@code queue}. */
+    private void prefetchRivals(EventQueue queue, int position) {
+        int end = queue.getFirstIndex(Math.min(queue.slots.size(), position + Prefetcher.GROUP_SIZE));
+        for (int event = queue.getFirstIndex(position); event < end; event++) {
+            hits.add(EventQueue.getRivalSlot(queue.getEvent(event)));
+        }
+        for (int first = 0; first < hits.size(); first += Prefetcher.GROUP_SIZE) {
+            trucks.prefetchRows(prefetcher, hits, first);
+        }
+        hits.clear();
     }
 
     /** Returns whether a rival with either of two criteria dominates the same fixes of a truck with {@code criteria}. */
@@ -278,6 +311,9 @@ final class Recertifier {
      * others may need to list it.
      */
     boolean applyEvents(EventQueue queue, int position, Listener listener) {
+        if (position % Prefetcher.GROUP_SIZE == 0) {
+            prefetchRivals(queue, position);
+        }
         int slot = queue.slots.getInt(position);
         certificates.view(slot, before);
         events.reset(before.isPartial());
@@ -344,9 +380,7 @@ final class Recertifier {
         RivalChange change = events.getNext();
         long comparisonAfter = 0;
         // An event that lets a rival enter has passed this test.
-        if (EventQueue.mayEnter(event)
-                || (trucks.contains(rivalSlot)
-                        && mayMatter(trucks.getCriteria(rivalSlot), trucks.getBall(rivalSlot), slot))) {
+        if (EventQueue.mayEnter(event) || mayMatter(rivalSlot, slot)) {
             before.fitCurve(change.after, trucks, rivalSlot);
             comparisonAfter = before.compareCurve(change.after);
         }

@@ -118,7 +118,7 @@ final class ComparisonQueue {
             evaluateSide(comparison, tree, true, lanesBefore, valuesBefore);
             evaluateSide(comparison, tree, false, lanesAfter, valuesAfter);
         }
-        meter.addWork(comparison.owner, block.takeWork() + single.takeWork());
+        meter.addBatchWork(comparison.owner, block.takeWork() + single.takeWork());
         for (int lane = 0; lane < comparison.laneCount; lane++) {
             if (valuesBefore[lane] != valuesAfter[lane] || comparison.isTruckChanged) {
                 changes.addAtPickup(

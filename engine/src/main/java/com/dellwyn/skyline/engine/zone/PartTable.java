@@ -33,6 +33,8 @@ final class PartTable {
     private final IntArrayList freeParts = new IntArrayList();
     private final IntArrayList vacatedParts = new IntArrayList();
     private final IntArrayList masks = new IntArrayList();
+    private final IntArrayList prefetchedParts = new IntArrayList();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
 
     /** By {@link TruckOwners#convertToIndex}, one more than the first part. */
@@ -69,6 +71,9 @@ final class PartTable {
     void updateParts() {
         IntArrayList wideOwners = new IntArrayList();
         for (int position = 0; position < owners.changedOwners.size(); position++) {
+            if (position % Prefetcher.GROUP_SIZE == 0) {
+                prefetchParts(position);
+            }
             int owner = owners.changedOwners.getInt(position);
             if (!owners.exists(owner)) {
                 removeParts(owner);
@@ -100,6 +105,16 @@ final class PartTable {
     void freeVacatedParts() {
         freeParts.addAll(vacatedParts);
         vacatedParts.clear();
+    }
+
+    /** Prepares the update of a group of the changed owners, from {@code position} on. */
+    private void prefetchParts(int position) {
+        prefetchedParts.size(Math.min(Prefetcher.GROUP_SIZE, owners.changedOwners.size() - position));
+        for (int index = 0; index < prefetchedParts.size(); index++) {
+            prefetchedParts.set(index, getFirstPart(owners.changedOwners.getInt(position + index)));
+        }
+        prefetcher.prefetchRows(nextParts.elements(), 1, prefetchedParts, 0);
+        fleet.getTrucks().prefetchRows(prefetcher, prefetchedParts, 0);
     }
 
     private boolean isSplit(int owner) {

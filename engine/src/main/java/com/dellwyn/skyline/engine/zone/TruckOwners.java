@@ -76,6 +76,11 @@ final class TruckOwners {
     /** By slot, the current and then the published hash. */
     private int[] hashes = {};
 
+    private final Prefetcher prefetcher = new Prefetcher();
+
+    /** Keeps the compiler from removing the prefetching reads. */
+    int prefetchedSum;
+
     private final BitSet hasArrived = new BitSet();
     private final BitSet hasOnlyNewCriteria = new BitSet();
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
@@ -135,9 +140,9 @@ final class TruckOwners {
     }
 
     /** Prepares {@link #readTruck} and {@link #getHash} for a group of {@code selectedOwners}, from {@code position} on. */
-    void prefetchTrucks(Prefetcher prefetcher, IntArrayList selectedOwners, int position) {
-        prefetcher.prefetchRows(hashes, 2, selectedOwners, position);
-        trucks.current.prefetch(prefetcher, selectedOwners, position, ZoneTrucks.TRUCK_PREFETCH_BYTES);
+    void prefetchTrucks(Prefetcher callerPrefetcher, IntArrayList selectedOwners, int position) {
+        callerPrefetcher.prefetchRows(hashes, 2, selectedOwners, position);
+        trucks.current.prefetch(callerPrefetcher, selectedOwners, position, ZoneTrucks.TRUCK_PREFETCH_BYTES);
     }
 
     /** Returns {@link Candidate#hashCriteriaAndFixes} of the result of {@link #readTruck}. */
@@ -173,12 +178,21 @@ final class TruckOwners {
         // All leave before any joins, so that each owner in ownersByHash is up to date.
         IntArrayList unassignedSlots = new IntArrayList();
         for (int position = 0; position < trucks.changedSlots.size(); position++) {
+            if (position % Prefetcher.GROUP_SIZE == 0) {
+                prefetchEntries(trucks.changedSlots, position, true);
+            }
             int slot = trucks.changedSlots.getInt(position);
             if (tryLeaveOwner(slot) && trucks.current.contains(slot)) {
+                hashes[2 * slot] = Candidate.hashCriteriaAndFixes(trucks.readTruck(slot, false, buffer));
                 unassignedSlots.add(slot);
             }
         }
-        unassignedSlots.forEach(this::assignOwner);
+        for (int position = 0; position < unassignedSlots.size(); position++) {
+            if (position % Prefetcher.GROUP_SIZE == 0) {
+                prefetchEntries(unassignedSlots, position, false);
+            }
+            assignOwner(unassignedSlots.getInt(position));
+        }
         changedGroupOwners.forEach(owner -> {
             Group group = getGroup(owner);
             boolean dependsOnCount =
@@ -216,6 +230,16 @@ final class TruckOwners {
         hasOnlyNewCriteria.clear();
     }
 
+    /** Reads the entries of {@code ownersByHash} for a group of {@code slots} in a loop that is short enough for their cache misses to overlap. */
+    private void prefetchEntries(IntArrayList slots, int position, boolean isPublished) {
+        prefetcher.prefetchRows(hashes, 2, slots, position);
+        int sum = 0;
+        for (int index = position; index < Math.min(slots.size(), position + Prefetcher.GROUP_SIZE); index++) {
+            sum += ownersByHash.get(getHash(slots.getInt(index), isPublished));
+        }
+        prefetchedSum = sum;
+    }
+
     /** Returns false if the truck keeps its owner, because its criteria and fixes are the same. */
     private boolean tryLeaveOwner(int slot) {
         byte[] before = findTruck(slot, true, otherBuffer);
@@ -246,12 +270,10 @@ final class TruckOwners {
     }
 
     private void assignOwner(int slot) {
-        byte[] truck = trucks.readTruck(slot, false, buffer);
-        int hash = Candidate.hashCriteriaAndFixes(truck);
-        hashes[2 * slot] = hash;
+        int hash = getHash(slot, false);
         int owner = ownersByHash.put(hash, slot);
         changedOwners.add(slot);
-        if (owner == NONE || !isEqual(readTruck(owner, false, otherBuffer), truck)) {
+        if (owner == NONE || !isEqual(readTruck(owner, false, otherBuffer), readTruck(slot, false, buffer))) {
             return;
         }
         if (!isGroup(owner)) {

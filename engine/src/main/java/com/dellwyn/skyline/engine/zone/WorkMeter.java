@@ -36,6 +36,13 @@ final class WorkMeter {
         }
     }
 
+    /** The same for work that recurs about once in a batch, and is ignored if it could never add up to the limit. */
+    void addBatchWork(int owner, int work) {
+        if (work >= maxWork / (4 * HALF_LIFE_BATCH_COUNT)) {
+            addWork(owner, work);
+        }
+    }
+
     boolean hasCostlyTrucks() {
         return hasCostlyTrucks;
     }

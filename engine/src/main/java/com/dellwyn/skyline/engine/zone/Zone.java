@@ -1,4 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
@@ -41,6 +43,7 @@ public final class Zone {
     private final Parallelism parallelism;
     private final ZoneTrucks trucks = new ZoneTrucks();
     private final MemoryBudget budget;
+    private final Prefetcher prefetcher = new Prefetcher();
 
     /** Null until its first use, because hundreds of zones may wait for their turn to load. */
     private @Nullable AnswerEvaluator evaluator;
@@ -134,7 +137,9 @@ public final class Zone {
     public void applyEntry(ZoneLogEntry entry) {
         reserveEntry(entry);
         trucks.current.reserveIfEmpty(entry.trucks());
+        IntArrayList slots = IntArrayList.wrap(entry.slots());
         for (int index = 0; index < entry.slots().length; index++) {
+            trucks.current.prefetch(prefetcher, slots, index, ZoneTrucks.TRUCK_PREFETCH_BYTES);
             if (!trucks.current.holdsEqual(entry.slots()[index], entry.trucks()[index])) {
                 obtainEvaluator().putTruck(entry.slots()[index], entry.trucks()[index]);
             }
