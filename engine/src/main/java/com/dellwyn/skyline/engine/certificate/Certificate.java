@@ -122,7 +122,7 @@ public final class Certificate {
         for (int sector = 0; sector < Sectors.COUNT; sector++) {
             floors[sector] = Float.intBitsToFloat(getFloorBits(sector));
         }
-        return Sectors.computeMeanReach(floors);
+        return Sectors.computeMeanReach(floors, Sectors.ALL);
     }
 
     /** Returns {@link Sectors#unpackFloorBits}, or the bits of a huge floor if the sector is not open. */

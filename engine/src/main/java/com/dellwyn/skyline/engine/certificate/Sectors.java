@@ -53,17 +53,17 @@ final class Sectors {
     private Sectors() {}
 
     /**
-     * Returns about the geometric mean of the reaches that {@code floors} give. Across a road some sectors reach to the next road,
+     * Returns about the geometric mean of the reaches that {@code floors} give in {@code sectors}. Across a road some sectors reach to the next road,
      * so their maximum would not show the loss of a near witness.
      */
-    static float computeMeanReach(float[] floors) {
+    static float computeMeanReach(float[] floors, int sectors) {
         // The bits of a positive float are nearly its logarithm.
-        int sum = 0;
+        long sum = 0;
         for (int sector = 0; sector < COUNT; sector++) {
             int bits = Float.floatToRawIntBits(floors[sector]);
-            sum += Math.max(MIN_FLOOR_BITS, Math.min(MAX_FLOOR_BITS, bits)) >> Integer.numberOfTrailingZeros(COUNT);
+            sum += Math.max(MIN_FLOOR_BITS, Math.min(MAX_FLOOR_BITS, bits)) & -(sectors >>> sector & 1);
         }
-        return 1 / Float.intBitsToFloat(sum);
+        return 1 / Float.intBitsToFloat((int) (sum / Math.max(1, Integer.bitCount(sectors))));
     }
 
     /** Returns a chord beyond which pickups have less than {@code nearness}. */

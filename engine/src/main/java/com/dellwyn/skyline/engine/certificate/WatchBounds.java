@@ -2,6 +2,8 @@ package com.dellwyn.skyline.engine.certificate;
 
 import com.dellwyn.skyline.engine.geometry.Ball;
 import it.unimi.dsi.fastutil.floats.FloatArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
@@ -19,17 +21,23 @@ final class WatchBounds {
     private static final int RADIUS = 7;
     private static final int ROW_SIZE = 8;
 
+    /** Few trucks watch, so only those have a row. */
     private float[] rows = {};
 
+    /** By watching slot, the offset of its row. */
+    private int[] rowOffsets = {};
+
+    private final IntArrayList freeOffsets = new IntArrayList();
+    private int endOffset;
+
     long countBytes() {
-        return (long) Float.BYTES * rows.length;
+        return (long) Float.BYTES * rows.length + (long) Integer.BYTES * rowOffsets.length;
     }
 
-    /** Adds {@code disc} to the bound of the {@code truck} in {@code slot}, or with {@code isFirst} replaces that bound. */
+    /** Adds {@code disc} to the bound of the {@code truck} in {@code slot}, which with {@code isFirst} has none yet. */
     void addDisc(int slot, Ball truck, Ball disc, boolean isFirst) {
-        int row = ROW_SIZE * slot;
+        int row = isFirst ? allocateRow(slot) : rowOffsets[slot];
         if (isFirst) {
-            rows = FloatArrays.grow(rows, row + ROW_SIZE);
             Arrays.fill(rows, row + MINIMA, row + MAXIMA, Float.MAX_VALUE);
             Arrays.fill(rows, row + MAXIMA, row + ROW_SIZE, -Float.MAX_VALUE);
         }
@@ -43,11 +51,27 @@ final class WatchBounds {
 
     /** Returns false only if {@code rival} meets no disc of the {@code truck} in {@code slot}. */
     boolean mayMeet(int slot, Ball truck, Ball rival) {
-        int row = ROW_SIZE * slot;
+        int row = rowOffsets[slot];
         double lowest = minimizeAxis(row, (double) rival.x() - truck.x())
                 + minimizeAxis(row + 1, (double) rival.y() - truck.y())
                 + minimizeAxis(row + 2, (double) rival.z() - truck.z());
         return lowest <= rows[row + EXCESS] + (2.0 * rows[row + RADIUS] + rival.radius()) * rival.radius();
+    }
+
+    /** Removes the bound of a watching {@code slot}. */
+    void removeBound(int slot) {
+        freeOffsets.add(rowOffsets[slot]);
+    }
+
+    private int allocateRow(int slot) {
+        if (freeOffsets.isEmpty()) {
+            freeOffsets.add(endOffset);
+            endOffset += ROW_SIZE;
+            rows = FloatArrays.grow(rows, endOffset);
+        }
+        rowOffsets = IntArrays.grow(rowOffsets, slot + 1);
+        rowOffsets[slot] = freeOffsets.popInt();
+        return rowOffsets[slot];
     }
 
     /** Returns the square of {@code offset}. */

@@ -4,7 +4,7 @@ package com.dellwyn.skyline.engine.certificate;
  * Bounds the size of a zone's certificates. Answers do not depend on these limits; see journal/partial-certificates.md.
  *
  * @param maxOverlapCount a certificate is partial if the clouds of more rivals overlap its truck's
- * @param maxRivalCount a certificate is partial if its complete list would be longer
+ * @param maxRivalCount a certificate is partial if its complete list would be longer, or four times as long for a truck with a long reach
  * @param rivalsPerPickup a certificate is partial if that spares it this many rivals for each pickup within its bounds
  * @param maxProofCount no rival is added to a partial certificate that lists this many
  * @param minNeighboursPerPart a wide cloud is split if it covers this many narrow clouds for each resulting part
