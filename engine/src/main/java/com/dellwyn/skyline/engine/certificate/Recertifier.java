@@ -235,9 +235,9 @@ final class Recertifier {
                 continue;
             }
             long criteria = trucks.getCriteria(slot);
-            boolean wasNoWorse = previous != null & Criteria.isNoWorse(previousCriteria, criteria);
-            boolean enters = mayEnter & Criteria.isNoWorse(rivalCriteria, criteria);
-            if (!(wasNoWorse | enters)) {
+            boolean wasNoWorse = previous != null && Criteria.isNoWorse(previousCriteria, criteria);
+            boolean enters = mayEnter && Criteria.isNoWorse(rivalCriteria, criteria);
+            if (!wasNoWorse && !enters) {
                 continue;
             }
             if (fleet.isWatching.get(slot)) {
@@ -247,13 +247,13 @@ final class Recertifier {
                     listener.onWatchedRivalChanged(slot, rivalSlot);
                 }
             } else if (fleet.isComplete(slot)) {
-                boolean leaves = mayLeave & wasNoWorse;
+                boolean leaves = mayLeave && wasNoWorse;
                 if (!isInZone) {
                     cornerDiscs.centreOn(trucks.getBall(slot));
                     leaves &= cornerDiscs.mayMeet(previousBall);
                     enters &= cornerDiscs.mayMeet(ball);
                 }
-                if (leaves | enters) {
+                if (leaves || enters) {
                     firedCount++;
                     openEvents.addEvent(slot, rivalSlot, leaves, enters);
                 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Chart;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
@@ -17,20 +18,23 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Compares the verdicts of certificates and of a {@link ReachTable} with a scan, in fleets whose searches take many groups. */
+/** Compares the verdicts of certificates, of {@link ChartedCurves} and of a {@link ReachTable} with a scan, in fleets whose searches take many groups. */
 final class CertifiedFleetTest {
     private static final int TRUCK_COUNT = 1_500;
 
     private SplittableRandom random;
     private CertifiedFleet fleet;
     private double extent;
+    private Chart chart;
 
     @ParameterizedTest
     @CsvSource({"1, 0.0002", "2, 0.01", "3, 1"})
     void verdictsMatchScan(long seed, double newExtent) {
         random = new SplittableRandom(seed);
         extent = newExtent;
-        Area area = new Area(new Tile(0, -extent, extent, -extent, extent));
+        Tile tile = new Tile(0, -extent, extent, -extent, extent);
+        chart = Chart.centreOn(tile);
+        Area area = new Area(tile);
         fleet = new CertifiedFleet(
                 new Scope(area, new WorkLimits(TRUCK_COUNT, TRUCK_COUNT, 1, 0, 0, 0, 0, 0, 0, 0, 0)), Parallelism.NONE);
         for (int round = 0; round < 6; round++) {
@@ -71,6 +75,7 @@ final class CertifiedFleetTest {
                 }
             }
             fleet.getCertificates().load(slot, certificate);
+            verifyBoxes(certificate, pickup, hasWitness, expectedRivals.isEmpty());
             reaches.put(slot, certificate);
             IntArrayList reachingSlots = IntArrayList.of(slot);
             reaches.retainReaching(reachingSlots, pickup, pickup);
@@ -86,6 +91,31 @@ final class CertifiedFleetTest {
             }
         }
         assertThat(skippedCount).isGreaterThan(TRUCK_COUNT / 2);
+    }
+
+    /** Tests a block of ever larger boxes that contain {@code pickup}, both one at a time and all at once. */
+    private void verifyBoxes(Certificate certificate, Direction pickup, boolean hasWitness, boolean isUnbeaten) {
+        double u = chart.projectOnU(pickup);
+        double v = chart.projectOnV(pickup);
+        float[] boxes = new float[TileBlock.FLOAT_COUNT];
+        for (int lane = 0; lane < TileBlock.WIDTH; lane++) {
+            double size = lane == 0 ? 0 : Math.scalb(extent, lane - TileBlock.WIDTH);
+            double minU = u - size * random.nextInt(2);
+            double minV = v - size * random.nextInt(2);
+            BoxBlocks.writeBox(boxes, lane, minU, minU + size, minV, minV + size);
+        }
+        ChartedCurves curves = new ChartedCurves();
+        curves.load(certificate, chart);
+        int unreached = ~curves.measureBlock(boxes, 0, 0) & TileBlock.ALL;
+        int blockVerdicts = curves.classifyTiles(boxes, 0, 0, certificate.getRivalCount(), TileBlock.ALL) | unreached;
+        for (int lane = 0; lane < TileBlock.WIDTH; lane++) {
+            int laneVerdicts = curves.classifyTiles(boxes, 0, 0, certificate.getRivalCount(), 1 << lane) | unreached;
+            Verdict verdict = TileBlock.getVerdict(laneVerdicts, lane);
+            assertThat(TileBlock.getVerdict(blockVerdicts, lane)).isEqualTo(verdict);
+            assertThat(verdict == Verdict.UNDECIDED || (verdict == Verdict.PRUNED ? hasWitness : isUnbeaten))
+                    .as("the verdict %s of lane %d", verdict, lane)
+                    .isTrue();
+        }
     }
 
     private static double measureAngle(Ball ball, Direction pickup) {
