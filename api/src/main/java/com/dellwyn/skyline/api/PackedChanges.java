@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.api;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  *
  * <p>A change is a header byte, {@code kind << 6 | (id length - 1)}, then the UTF-8 truck id, then by kind: 0 (removal)
  * and 1 (upsert with probability 1) nothing; 2 (upsert) a little-endian double; 3 (upsert with details) a little-endian
- * 16-bit length and a serialized {@link Member}.
+ * 16-bit length and a {@link Member}, which is serialized or in the encoding of {@link PackedDetails}.
  */
 public final class PackedChanges {
     private static final int REMOVAL = 0;
@@ -54,7 +54,7 @@ public final class PackedChanges {
         }
     }
 
-    /** Adds an upsert whose {@code member} is a serialized {@link Member}. */
+    /** Adds an upsert whose {@code member} is a {@link Member} in either encoding. */
     public void addDetailedUpsert(byte[] id, int idOffset, int idLength, byte[] member) {
         addHeader(DETAILED, id, idOffset, idLength, Short.BYTES + member.length);
         wrap(bytes).putShort(size, (short) member.length);
@@ -85,6 +85,29 @@ public final class PackedChanges {
         }
         size = 0;
         return changes;
+    }
+
+    /** Returns equal changes in which every member with details is serialized. */
+    public static ByteString serializeDetails(ByteString changes) {
+        PackedChanges result = new PackedChanges();
+        decode(changes, new Visitor() {
+            @Override
+            public void onRemoval(byte[] bytes, int idOffset, int idLength) {
+                result.addRemoval(bytes, idOffset, idLength);
+            }
+
+            @Override
+            public void onUpsert(byte[] bytes, int idOffset, int idLength, double probability) {
+                result.addUpsert(bytes, idOffset, idLength, probability);
+            }
+
+            @Override
+            public void onDetailedUpsert(Member member) {
+                byte[] id = member.getTruckIdBytes().toByteArray();
+                result.addDetailedUpsert(id, 0, id.length, member.toByteArray());
+            }
+        });
+        return result.drain();
     }
 
     /** Like {@link #decode}, but allocates a truck id for each removal and a {@link Member} for each upsert. */
@@ -123,7 +146,7 @@ public final class PackedChanges {
                 case CERTAIN -> visitor.onUpsert(bytes, idOffset, idLength, 1);
                 case PROBABLE ->
                     visitor.onUpsert(bytes, idOffset, idLength, buffer.getDouble(skipBytes(buffer, Double.BYTES)));
-                default -> visitor.onDetailedUpsert(readMember(bytes, buffer));
+                default -> visitor.onDetailedUpsert(readMember(bytes, idOffset, idLength, buffer));
             }
         }
     }
@@ -164,12 +187,13 @@ public final class PackedChanges {
         return Short.toUnsignedInt(buffer.getShort(skipBytes(buffer, Short.BYTES)));
     }
 
-    private static Member readMember(byte[] bytes, ByteBuffer buffer) {
+    private static Member readMember(byte[] bytes, int idOffset, int idLength, ByteBuffer buffer) {
         int length = readMemberLength(buffer);
         int offset = skipBytes(buffer, length);
         try {
-            return Member.parser().parseFrom(bytes, offset, length);
-        } catch (InvalidProtocolBufferException e) {
+            return PackedDetails.decodeMember(
+                    new String(bytes, idOffset, idLength, StandardCharsets.UTF_8), bytes, offset, length);
+        } catch (IOException e) {
             throw new IllegalArgumentException("changes hold a malformed member at offset " + offset, e);
         }
     }

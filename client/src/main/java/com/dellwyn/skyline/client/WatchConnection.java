@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.client;
 
 import com.dellwyn.skyline.api.BlockDecoder;
+import com.dellwyn.skyline.api.PackedDetails;
 import com.dellwyn.skyline.api.PackedFrame;
 import com.dellwyn.skyline.api.PackedFrames;
 import com.dellwyn.skyline.api.SkylineGrpc;
@@ -91,6 +92,9 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
         Metadata headers = new Metadata();
         headers.put(
                 Metadata.Key.of(BlockDecoder.HEADER_NAME, Metadata.ASCII_STRING_MARSHALLER), BlockDecoder.HEADER_VALUE);
+        headers.put(
+                Metadata.Key.of(PackedDetails.HEADER_NAME, Metadata.ASCII_STRING_MARSHALLER),
+                PackedDetails.HEADER_VALUE);
         call.start(this, headers);
         call.request(PREFETCHED_MESSAGE_COUNT);
         syncClock();

@@ -20,6 +20,7 @@ import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.HoldRequest;
 import com.dellwyn.skyline.api.HoldResponse;
+import com.dellwyn.skyline.api.PackedDetails;
 import com.dellwyn.skyline.api.PackedFrames;
 import com.dellwyn.skyline.api.ReleaseRequest;
 import com.dellwyn.skyline.api.RestoreRequest;
@@ -144,7 +145,11 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
 
     @Override
     public StreamObserver<WatchCommand> watchPacked(StreamObserver<PackedFrames> responses) {
-        return new GrpcWatchStream(queries, responses, new PackedEncoder());
+        boolean acceptsPackedDetails = ServiceRequestContext.current()
+                .request()
+                .headers()
+                .contains(PackedDetails.HEADER_NAME, PackedDetails.HEADER_VALUE);
+        return new GrpcWatchStream(queries, responses, new PackedEncoder(!acceptsPackedDetails));
     }
 
     @Override

@@ -19,8 +19,8 @@ public final class CompactFrameWriter {
     private static final int SLOT_COUNT = 1_024;
     private static final double UNITS_PER_DEGREE = 1e7;
 
-    /** Covers the fields of a resume token that change within one revision, which are its last. */
-    private static final int TOKEN_SUFFIX_LENGTH = 12;
+    /** Covers the digest of a window, which is the last field of a resume token and changes with its trucks. */
+    private static final int TOKEN_SUFFIX_LENGTH = 8;
 
     /** The key is secret, so that no writer can make its truck's record pass for another's. */
     private static final HashFunction VALUE_HASH =

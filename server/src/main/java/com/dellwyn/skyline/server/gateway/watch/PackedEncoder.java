@@ -1,10 +1,13 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.api.BlockReference;
 import com.dellwyn.skyline.api.PackedAnswer;
+import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.PackedFrame;
 import com.dellwyn.skyline.api.PackedFrames;
 import com.dellwyn.skyline.server.gateway.watch.OutboundMessage.Flag;
 import com.dellwyn.skyline.server.gateway.watch.OutboundMessage.FlagFormat;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
@@ -20,12 +23,25 @@ public final class PackedEncoder extends MessageEncoder {
 
     private record SizedFrame(FrameBatch.Frame frame, Cut previousCut, int cutDeltaByteCount, int byteCount) {}
 
+    private final boolean serializesDetails;
     private Cut previousCut = Cut.EMPTY;
+
+    /** For a client that accepts {@code PackedDetails}. */
+    public PackedEncoder() {
+        this(false);
+    }
+
+    public PackedEncoder(boolean serializesDetails) {
+        this.serializesDetails = serializesDetails;
+    }
 
     @Override
     void encodeBatch(FrameBatch batch, int maxSharedBytes, Consumer<OutboundMessage> output) {
         List<SizedFrame> frames = new ArrayList<>(batch.getFrames().size());
         for (FrameBatch.Frame frame : batch.getFrames()) {
+            if (serializesDetails) {
+                frame.answers().replaceAll(PackedEncoder::serializeDetails);
+            }
             frames.add(measureFrame(frame, previousCut));
             previousCut = frame.cut();
         }
@@ -37,6 +53,21 @@ public final class PackedEncoder extends MessageEncoder {
         for (int index = 0; index < frames.size(); index++) {
             output.accept(encodeMessage(index == 0 ? header : batch.createHeader(false), List.of(frames.get(index))));
         }
+    }
+
+    static PackedAnswer serializeDetails(PackedAnswer answer) {
+        PackedAnswer.Builder result = answer.toBuilder();
+        ByteString changes = ByteString.EMPTY;
+        int offset = 0;
+        for (BlockReference.Builder reference : result.getBlockReferencesBuilderList()) {
+            changes = changes.concat(
+                    PackedChanges.serializeDetails(answer.getChanges().substring(offset, reference.getOffset())));
+            offset = reference.getOffset();
+            reference.setOffset(changes.size());
+        }
+        return result.setChanges(changes.concat(
+                        PackedChanges.serializeDetails(answer.getChanges().substring(offset))))
+                .build();
     }
 
     private static SizedFrame measureFrame(FrameBatch.Frame frame, Cut previousCut) {

@@ -291,8 +291,10 @@ public final class WatchSession {
 
     /** Returns the packed size after which a batch takes no more changes. At 0, queries are only listed. */
     private long computeSplitBytes() {
-        // First answers and the flush have a share each, and expanding them doubles their size.
-        long byteCount = Math.min(BATCH_SPLIT_BYTES, Math.ceilDiv(sink.getSharedWindowBytes(), 4));
+        // First answers and the flush have a share each. Expanding them doubles the size of ids, and quadruples that of
+        // details.
+        long byteCount =
+                Math.min(BATCH_SPLIT_BYTES, Math.ceilDiv(sink.getSharedWindowBytes(), sink.expandsChanges() ? 8 : 4));
         return sink.expandsChanges() ? Math.min(byteCount, account.getWindowBytes()) : byteCount;
     }
 
