@@ -33,7 +33,7 @@ final class WebSocketConnector implements AutoCloseable {
     private static final int MAX_RESPONSE_BYTES = 64 << 10;
 
     private final EventLoopGroup group = EventLoopGroups.newEventLoopGroup(
-            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8), "bench-websocket", true);
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4), "bench-websocket", true);
     private final HttpHeaders headers = new DefaultHttpHeaders();
     private final SslContext sslContext;
 

@@ -20,7 +20,12 @@ import org.slf4j.LoggerFactory;
 /** Moves one zone through the states of {@link ZoneState}, one step per tick. Used on the zone's thread, unless stated. */
 final class ZoneLifecycle {
     /** What all zones of a coordinator share. */
-    record Shared(ZoneServices services, PartitionLinks links, ZoneAdmission admission, AtomicInteger liveZoneCount) {}
+    record Shared(
+            ZoneServices services,
+            PartitionLinks links,
+            ZoneAdmission admission,
+            AtomicInteger liveZoneCount,
+            QueryBudget.NodeShare queryShare) {}
 
     /**
      * The threads of one zone.
@@ -93,7 +98,7 @@ final class ZoneLifecycle {
                 feed,
                 threads.parallelism(),
                 memory);
-        queries = new ZoneQueries(zone, memory, threads.main(), services.runtime());
+        queries = new ZoneQueries(zone, memory, shared.queryShare(), threads.main(), services.runtime());
         eventCounter = services.meters().counter("skyline.zone.events");
         creationNs = services.runtime().getMonotonicNs();
         stateStartNs = creationNs;
@@ -162,6 +167,7 @@ final class ZoneLifecycle {
     void stop() {
         enterState(ZoneState.STOPPED);
         shared.admission().closeAccount(key, memory);
+        queries.releaseBudget();
         feed.unsubscribe();
         backlog.close();
     }

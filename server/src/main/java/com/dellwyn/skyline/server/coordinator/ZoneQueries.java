@@ -64,16 +64,22 @@ final class ZoneQueries {
     private boolean areExplanationsQueued;
 
     /** {@code executor} queues a task behind the zone's other tasks. */
-    ZoneQueries(Zone zone, ZoneAccount memory, Executor executor, NodeRuntime runtime) {
+    ZoneQueries(
+            Zone zone, ZoneAccount memory, QueryBudget.NodeShare nodeShare, Executor executor, NodeRuntime runtime) {
         this.zone = zone;
         this.executor = executor;
         this.runtime = runtime;
         this.memory = memory;
         history = new AnswerHistory(zone::closeQuery, runtime::getMonotonicNs, memory);
-        budget = new QueryBudget(zone::estimateExtraCores, memory);
+        budget = new QueryBudget(zone::estimateExtraCores, memory, nodeShare);
         header = ZoneFrame.newBuilder()
                 .setZoneInstance(runtime.getRandom().nextLong(1, Long.MAX_VALUE))
                 .build();
+    }
+
+    /** Must follow the end of the zone. */
+    void releaseBudget() {
+        budget.releaseAllQueries();
     }
 
     /** Returns the number of open queries whose deltas go to a gateway. */

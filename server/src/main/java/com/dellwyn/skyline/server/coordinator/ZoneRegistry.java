@@ -54,7 +54,12 @@ final class ZoneRegistry {
 
     ZoneRegistry(ZoneServices services, PartitionLinks links) {
         this.services = services;
-        shared = new ZoneLifecycle.Shared(services, links, new ZoneAdmission(services), new AtomicInteger());
+        shared = new ZoneLifecycle.Shared(
+                services,
+                links,
+                new ZoneAdmission(services),
+                new AtomicInteger(),
+                new QueryBudget.NodeShare(services.runtime().getCoreCount()));
     }
 
     /** Returns the zone, which stays until it is released. */

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Every truck is in every answer, and each cut changes every truck. */
+/** Every truck is in every answer with about 100 bytes, and each cut changes every truck. */
 final class DetailBudgetTest {
     private static final int TRUCK_COUNT = 1_000;
     private static final int QUERY_COUNT = 100;
@@ -87,8 +87,12 @@ final class DetailBudgetTest {
 
     private ZoneQueries createQueries(long heapBytes) {
         call.extendWindow(Integer.MAX_VALUE);
-        ZoneQueries queries =
-                new ZoneQueries(zone, new HeapLedger(heapBytes).openZoneAccount(), _ -> {}, SystemRuntime.INSTANCE);
+        ZoneQueries queries = new ZoneQueries(
+                zone,
+                new HeapLedger(heapBytes).openZoneAccount(),
+                new QueryBudget.NodeShare(1),
+                _ -> {},
+                SystemRuntime.INSTANCE);
         ZoneLogEntry entry = createEntry(1);
         zone.applyEntry(entry);
         queries.publishCut(entry.cut());
@@ -133,7 +137,7 @@ final class DetailBudgetTest {
         for (int slot = 0; slot < TRUCK_COUNT; slot++) {
             byte[] record = TruckRecord.allocate(
                     ("T" + slot).getBytes(StandardCharsets.UTF_8),
-                    new byte[0],
+                    "e".repeat(56).getBytes(StandardCharsets.UTF_8),
                     Criteria.pack(slot, 0, slot),
                     sequence,
                     1);

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.proto.OpenQuery;
@@ -9,6 +10,8 @@ import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.dellwyn.skyline.server.transport.WindowedCall;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class QueryBudgetTest {
@@ -19,7 +22,8 @@ class QueryBudgetTest {
     private final QueryBudget budget = new QueryBudget(
             parameters -> QueryBudget.MAX_EXTRA_CORES
                     * (parameters.equals(ORDINARY) ? 0 : parameters.equals(COSTLY) ? 0.4 : 2),
-            new HeapLedger(Long.MAX_VALUE).openZoneAccount());
+            new HeapLedger(Long.MAX_VALUE).openZoneAccount(),
+            new QueryBudget.NodeShare(1));
     private final ServedQuery first = createQuery();
     private final ServedQuery second = createQuery();
 
@@ -32,6 +36,32 @@ class QueryBudgetTest {
         assertThat(budget.findRefusal(COSTLY, null)).contains("threshold is 0.001", "0.60 cores", "1.20");
         assertThat(budget.findRefusal(ORDINARY, null)).isNull();
         assertThat(budget.findRefusal(COSTLY, second)).isNull();
+    }
+
+    @Test
+    void zonesShareTheirNodesLimitOnPrivateFiltersAndLetAdmittedOnesMove() {
+        QueryParameters filtered = GatewayQueries.toParameters(QuerySpec.newBuilder()
+                .setSelector(new TruckSelector("", List.of(), null, List.of("blocked")).getText())
+                .build());
+        QueryBudget.NodeShare node = new QueryBudget.NodeShare(4);
+        List<QueryBudget> zones = Stream.generate(
+                        () -> new QueryBudget(_ -> 0.9, new HeapLedger(Long.MAX_VALUE).openZoneAccount(), node))
+                .limit(3)
+                .toList();
+        zones.get(0).chargeQuery(first, filtered);
+        zones.get(0).chargeQuery(first, filtered);
+        assertThat(zones.get(0).findRefusal(filtered, null)).contains("0.90 of the 1.5 cores that this area");
+        assertThat(zones.get(1).findRefusal(filtered, null)).isNull();
+        zones.get(1).chargeQuery(second, filtered);
+
+        assertThat(zones.get(2).findRefusal(filtered, null)).contains("1.80 of the 2.0 cores that the node");
+        // A shadow is charged without an admission.
+        zones.get(2).chargeQuery(createQuery(), filtered);
+        assertThat(zones.get(0).findRefusal(filtered, first)).isNull();
+
+        zones.get(1).releaseQuery(second);
+        zones.get(2).releaseAllQueries();
+        assertThat(zones.get(2).findRefusal(filtered, null)).isNull();
     }
 
     @Test

@@ -49,7 +49,8 @@ class ZoneQueriesTest {
     private final Zone zone = createZone();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final ZoneAccount memory = new HeapLedger(1 << 30).openZoneAccount();
-    private final ZoneQueries queries = new ZoneQueries(zone, memory, tasks::add, SystemRuntime.INSTANCE);
+    private final ZoneQueries queries =
+            new ZoneQueries(zone, memory, new QueryBudget.NodeShare(1), tasks::add, SystemRuntime.INSTANCE);
 
     private final WindowedCall<ZoneFrames> call = new WindowedCall<>();
     private final BoundedSender<ZoneFrames> sender =
