@@ -59,7 +59,7 @@ class MemberEncoderTest {
                     index,
                     drawCoordinate(random, 90),
                     drawCoordinate(random, 180),
-                    drawWeight(random) * (1L << random.nextInt(2) * 40));
+                    drawWeight(random) * (1L << (random.nextInt(2) * 40)));
         }
         return Candidate.fromRecord(record);
     }

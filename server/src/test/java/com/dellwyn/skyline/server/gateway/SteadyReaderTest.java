@@ -26,9 +26,8 @@ class SteadyReaderTest {
 
     @Test
     void keepsAStreamThatNeedsSecondsForAnAnswerAboveTheBudget() throws IOException {
-        fixture.fleet.commitChanges(IntStream.range(0, ANSWER_BYTES / 100)
-                .boxed()
-                .collect(Collectors.toMap("%0100d"::formatted, _ -> 1.0)));
+        fixture.fleet.commitChanges(
+                IntStream.range(0, ANSWER_BYTES / 64).boxed().collect(Collectors.toMap("%064d"::formatted, _ -> 1.0)));
         try (RawConnection connection = RawConnection.openHttp2(fixture, WINDOW_BYTES)) {
             int streamId = connection.startCall(SkylineGrpc.getWatchPackedMethod());
             connection.sendMessage(

@@ -5,11 +5,11 @@ import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.WatchFrame;
+import com.dellwyn.skyline.server.security.KeyedHash;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
-import java.security.SecureRandom;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Writes the frames of one WebSocket in the compact encoding of docs/api.md, in the order in which they are sent. Answers and
@@ -22,11 +22,7 @@ public final class CompactFrameWriter {
     /** Covers the digest of a window, which is the last field of a resume token and changes with its trucks. */
     private static final int TOKEN_SUFFIX_LENGTH = 8;
 
-    /** The key is secret, so that no writer can make its truck's record pass for another's. */
-    private static final HashFunction VALUE_HASH =
-            Hashing.sipHash24(new SecureRandom().nextLong(), new SecureRandom().nextLong());
-
-    /** By slot, the hash of the value that the client has there. */
+    /** By slot, the hash of the value that the client has there. It is keyed, so that no writer can make its truck pass for another. */
     private final long[] valueHashes = new long[SLOT_COUNT];
 
     public byte[] encodeFrame(WatchFrame frame) {
@@ -68,10 +64,7 @@ public final class CompactFrameWriter {
             String token = answer.getResumeToken();
             String prefix = token.substring(0, Math.max(0, token.length() - TOKEN_SUFFIX_LENGTH));
             json.writeString(token.substring(prefix.length()));
-            if (writeSlot(
-                    json,
-                    answer.getQueryId(),
-                    VALUE_HASH.hashUnencodedChars(prefix).asLong())) {
+            if (writeSlot(json, answer.getQueryId(), KeyedHash.hashBytes(prefix.getBytes(StandardCharsets.UTF_8)))) {
                 json.writeString(prefix);
             }
         }
@@ -84,8 +77,7 @@ public final class CompactFrameWriter {
         json.writeNumber(member.getProbability());
         if (member.hasTruck()) {
             json.writeNumber(member.getExpectedDistanceMiles());
-            long truckHash =
-                    VALUE_HASH.hashBytes(member.getTruck().toByteArray()).asLong();
+            long truckHash = KeyedHash.hashBytes(member.getTruck().toByteArray());
             if (writeSlot(json, member.getTruckId(), truckHash + member.getFixesObservedAtMs())) {
                 writeDetails(json, member.getTruck(), member.getFixesObservedAtMs());
             }
