@@ -98,6 +98,7 @@ What failed in the model:
 So 900 ms passes by chance as much as by design. A target on the delay gives a gateway that has lost its share little force to regain it.
 
 **A query with a filter has lost its promise of freshness under overload.** A tester, a model, ran 10 closed-loop writers on a dense port. Unfiltered queries lagged by up to 3.4 s once, and queries for the equipment of all those trucks by 4 to 7 s for 15 s.
+0.6.0 slowed writers for the zones of an equipment, so those count again. Only filters by tags and carriers are exempt, since no other query may suffer from them.
 
 ### Runs
 

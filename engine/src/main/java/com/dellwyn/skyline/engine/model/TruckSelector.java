@@ -60,6 +60,11 @@ public final class TruckSelector {
         text = builder.toString();
     }
 
+    /** Returns whether the zone with the selector {@code text} serves filters by tags or carriers. */
+    public static boolean hasListTerms(String text) {
+        return text.contains(" ");
+    }
+
     /** Throws IllegalArgumentException unless {@code text} is from {@link #getText}. */
     public static TruckSelector parse(String text) {
         if (text.isEmpty()) {

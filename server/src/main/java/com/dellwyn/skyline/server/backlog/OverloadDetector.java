@@ -15,7 +15,7 @@ import java.util.function.Function;
 
 /**
  * Decides from the nodes' reports which partitions are overloaded. Of the engines that evaluate one zone or partition, only
- * the fastest counts, and the zone of a filter never does. Not thread-safe. See journal/write-admission.md.
+ * the fastest counts, and the zone of a filter by tags or carriers never does. Not thread-safe. See journal/write-admission.md.
  */
 public final class OverloadDetector {
     /** On a cluster with free CPU time, a shorter backlog is no overload even if it grows. */

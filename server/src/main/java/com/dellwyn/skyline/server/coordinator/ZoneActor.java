@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.api.ExplainResponse;
+import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.model.EngineTicks;
@@ -72,7 +73,7 @@ final class ZoneActor {
         return getState() == ZoneState.LIVE
                         && getLoad().getQueryCount() + getLoad().getShadowCount() > 0
                 ? Optional.of(lifecycle.backlog.measureBacklog().toBuilder()
-                        .setHasFilter(!key.getSelector().isEmpty())
+                        .setHasFilter(TruckSelector.hasListTerms(key.getSelector()))
                         .build())
                 : Optional.empty();
     }
