@@ -103,6 +103,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 ## Gateways, overload and memory
 
 - [Gateway fan-out](gateway-fan-out.md)
+- [The bytes and cycles from a zone to its client](compact-frames.md)
 - [JSON](gateway-json.md)
 - [Failover, pacing and slow clients](gateway-query-routing.md)
 - [Deciding `stale`](gateway-staleness.md)

@@ -37,6 +37,10 @@ keeps the state sets small, because every dispatcher releases its id in the end.
 | An adoption carries no ended ids | the linearizability check |
 | An adoption moves the end 700 ms earlier | that, and the bounds on an expiry |
 
+Fault runs on real processes use the same model. Three dispatchers race for each of four trucks that jump between partitions, and a reader polls each truck.
+The replay of a truck's feed accepts any start or end of a hold, and `HoldCheck` then requires one start per id that has won, and at most one per id that may have.
+So the oracle, the exports and the reads are checked against holds too. Callers are closed loops, because every call in flight multiplies the model's states.
+
 ## Measurements
 
 Three nodes on 4 shared vCPUs, on a host with a load of 60 to 80 on 32. Two holds race for one truck 100 times a second over HTTP,
@@ -51,7 +55,7 @@ and the winner releases. Times count from the scheduled send. No race had two wi
 | at scale 0.02 beside the whole test suite, where the updates' p99 was 2,222 ms | 50 ms | 307 ms | 588 ms |
 
 A hold waits for the same ticks as an update, whose p99 was 206 ms over the whole run at scale 0.03. The target of 100 ms at the full load is
-not measured. If it is missed, let a hold flush its gateway's outbox and its leader's batch at once.
+[missed](compact-frames.md#dispatch-against-its-targets). One remedy is to let a hold flush its gateway's outbox and its leader's batch at once.
 
 The benchmark at scale 0.03 reported 4 wrong answers. Each was a truck of the hold load, which the driver did not know: with a second
 writer it needs `--verify-from-feed`. The run at scale 0.02 had that option, and held trucks that dominate their

@@ -5,8 +5,7 @@
 A filter changes who dominates, so witnesses, certificates and feedback are valid only within one filter. The targets at the full load are
 64 filters that many queries share, and 1,000 private block lists with a radius of up to 150 miles.
 
-**Neither target has been seen to hold.** Three full-load runs failed, for the causes below. Each cause has a fix, and no full-load run has
-followed the last two fixes. No verified answer was wrong.
+Both have now held their rate in [one run each](#the-frontiers-index-and-the-runs-that-held), after four failed runs. No verified answer was wrong.
 
 ## One opaque key
 
@@ -46,10 +45,37 @@ Three nodes and 40 partitions on 32 vCPUs, `anticorrelated`, while other builds 
 Shared filters on the zone map were rejected without a complete run. They need 64 times the zones, and each repeats the distant members of its answers.
 A zone holds nearly every truck inside its tile anyway, so one zone per face holds each selected truck once.
 
+## The frontier's index, and the runs that held
+
+With 1,000 block lists, the frontiers took 7.6 cores, and the largest nearby zones were up to 10 s late. A frontier of `anticorrelated` has about 3,000 rows,
+and each change scanned it several times. `FrontierBenchmark` has 80 such queries in its zone. These are single runs on four shared vCPUs:
+
+| change, each on top of the last | cores | ms per opening |
+| --- | --- | --- |
+| Scans | 0.52 | 59 |
+| Bitmaps of 32 quantiles per column, and a witness search for every node of the tree | 0.41 | 17 |
+| That search starts at the vacated row's distance | 0.41; `depot` 0.088 to 0.056 | 18 |
+| The tree divides by position at 2 of 5 levels, instead of 4 of 7 | 0.29 | 23 |
+| **At 1 of 4** | **0.25** | **15** |
+| Instead 1 of 7, or leaves of 32 or 48 trucks | 0.25 to 0.27 | 14 to 16 |
+
+The guess that the scans were nearly all of the cost was wrong: after the bitmaps, 65% was the search for the trucks that a vacated row had hidden.
+The tree's old shape had been chosen to avoid scans. Other fleets, before and after: 20 queries at the port of `hotspot` 0.37 and 0.14, `metro` 0.094 and 0.068,
+`independent` 0.058 and 0.046, `highway` 0.052 and 0.057. Admission's estimate for that port was half of the true cost, and is now about equal to it.
+
+| `anticorrelated` at the full load, 18 s | evaluators | rate held | end-to-end p99 / max, ms | max in the warm-up | cores | verified |
+| --- | --- | --- | --- | --- | --- | --- |
+| `shared-filters`, db2e998a | one | yes, with 7,103 stale answers | 1,267 / 2,613 | 4.2 s | 18.4 | 14 |
+| `private-filters`, with scans | one | no | 1,892 / 10,479 | 9.7 s | 25.6 | 11 |
+| `private-filters`, 7e1b2ca8, which also has other gains | default; 26 of 35 zones ended with one | yes | 289 / 599 | 7.2 s | 20.4 | 14 |
+
+The limit of 1.5 cores was per zone, so the 20 nearby zones of the US could admit 30 cores on any cluster. A node's zones now share half of its cores.
+A full zone also refused, and so ended, any query whose estimate rose at a move. Moves now have twice the limits.
+**That no other query suffers past the limit has not been measured at the full load.** Half of a node may be more than its other zones leave.
+
 ## Open
 
 - A broad shared filter still has pruners, so a mass change of sources can still feed itself.
 - Control [has since come to place](placement-by-cpu-time.md#the-zones-of-filters) the fixed zones. Their second evaluators double their cost.
 - The limits on shared filters are per gateway, and are checked only when a filter is first used.
-- A lagging zone of a filter slows writers like any other, so an underestimate can still hurt other queries.
 - Each move sends the whole selector to the coordinator, which parses it again.
