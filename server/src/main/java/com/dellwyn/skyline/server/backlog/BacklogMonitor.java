@@ -18,12 +18,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway's streams from the {@link BacklogReporter} of each node with engines. Thread-safe. */
+/** A gateway's streams from the {@link BacklogReporter} of each node with engines, while it has updates. Thread-safe. */
 public final class BacklogMonitor implements AutoCloseable {
     /** The backlogs of a node that has fallen silent must not limit updates. */
     private static final long REPORT_VALIDITY_NS = 5 * BacklogReporter.INTERVAL.toNanos();
 
     private static final long RECONNECT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A report that arrives this long after the last {@link #getBacklog} closes all streams. Silent ones cost nothing. */
+    private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
     private record ReceivedReport(BacklogReport report, long timeNs) {}
 
@@ -33,6 +36,7 @@ public final class BacklogMonitor implements AutoCloseable {
     private final Map<Integer, ReportStream> streams = new TreeMap<>();
     private final OverloadDetector detector = new OverloadDetector();
     private long nextReconnectNs;
+    private volatile long lastUseNs;
     private boolean isClosed;
 
     public BacklogMonitor(NodeRuntime runtime, PeerChannels channels, Supplier<ClusterView> views) {
@@ -45,6 +49,7 @@ public final class BacklogMonitor implements AutoCloseable {
     /** See {@link OverloadDetector#mergeReports}. It also opens the missing streams, so it must be called periodically. */
     public synchronized ClusterBacklog getBacklog() {
         long nowNs = runtime.getMonotonicNs();
+        lastUseNs = nowNs;
         if (!isClosed && nowNs - nextReconnectNs >= 0) {
             nextReconnectNs = nowNs + RECONNECT_INTERVAL_NS;
             updateStreams(views.get().listEngineNodeIds());
@@ -57,6 +62,16 @@ public final class BacklogMonitor implements AutoCloseable {
     public synchronized void close() {
         isClosed = true;
         updateStreams(List.of());
+    }
+
+    private synchronized void closeIdleStreams() {
+        if (isIdle()) {
+            updateStreams(List.of());
+        }
+    }
+
+    private boolean isIdle() {
+        return runtime.getMonotonicNs() - lastUseNs >= IDLE_TIMEOUT_NS;
     }
 
     private void updateStreams(List<Integer> nodeIds) {
@@ -103,6 +118,9 @@ public final class BacklogMonitor implements AutoCloseable {
         @Override
         public void onMessage(BacklogReport report) {
             latest = new ReceivedReport(report, runtime.getMonotonicNs());
+            if (isIdle()) {
+                closeIdleStreams();
+            }
         }
 
         @Override

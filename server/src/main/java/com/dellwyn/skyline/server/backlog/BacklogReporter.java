@@ -20,7 +20,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Streams the backlogs of a node's engines to gateways. It sends nothing while the engines keep up. Thread-safe. */
+/**
+ * Streams the backlogs of a node's engines to gateways. It sends nothing while the engines keep up. It also measures without a
+ * subscriber, because queries alone can overload a node. Thread-safe.
+ */
 public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase implements AutoCloseable {
     static final Duration INTERVAL = Duration.ofMillis(100);
 
@@ -69,6 +72,8 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
         cpu = new CpuMonitor(runtime.getCoreCount());
         failoverEndNs = runtime.getMonotonicNs();
         overloadEndNs = failoverEndNs;
+        lastReportNs = failoverEndNs;
+        scheduleReport();
     }
 
     /** Returns whether an engine had a long backlog in the last second while the node had no free CPU time. */
@@ -93,11 +98,6 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     public void streamBacklogs(BacklogRequest request, StreamObserver<BacklogReport> reports) {
         BoundedSender<BacklogReport> sender = new BoundedSender<>(reports, budget);
         TaskGuard.scheduleTask(timer, 0, () -> {
-            if (senders.isEmpty()) {
-                cpu.reset();
-                lastReport = createReport();
-                scheduleReport();
-            }
             senders.add(sender);
             sender.send(lastReport);
         });
@@ -114,10 +114,8 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
         TaskGuard.scheduleTask(timer, delayNs, () -> {
             cpu.addStall(runtime.getMonotonicNs() - dueNs);
             senders.removeIf(BoundedSender::isClosed);
-            if (!senders.isEmpty()) {
-                TaskGuard.runLogged(this::sendReportIfDue);
-                scheduleReport();
-            }
+            TaskGuard.runLogged(this::sendReportIfDue);
+            scheduleReport();
         });
     }
 

@@ -68,9 +68,7 @@ public final class RequestAdmission {
         refusedOneShots = registry.counter("skyline.gateway.refusals", "request", "one_shot");
         Gauge.builder("skyline.gateway.limited.writers", writes::countWaitingWriters)
                 .register(registry);
-        Gauge.builder(
-                        "skyline.gateway.limited.partitions",
-                        () -> writes.getOverloadedPartitions().size())
+        Gauge.builder("skyline.gateway.limited.partitions", writes::countLimitedPartitions)
                 .register(registry);
         TaskGuard.repeatTask(timer, OneShotBudget.TICK, () -> onTick(lags.get()));
     }

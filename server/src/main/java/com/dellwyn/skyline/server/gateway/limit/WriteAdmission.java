@@ -154,6 +154,13 @@ final class WriteAdmission {
         return permit;
     }
 
+    /** Does not poll, which would subscribe a gateway without updates to the backlogs of all nodes. */
+    synchronized int countLimitedPartitions() {
+        return nanoClock.getAsLong() - lastPollNs < QUEUE_TIMEOUT.toNanos()
+                ? backlog.overloadedPartitions().size()
+                : 0;
+    }
+
     synchronized int countWaitingWriters() {
         return steadyWriters.queue().countClients() + surgingWriters.queue().countClients();
     }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.gateway.limit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
@@ -99,6 +100,15 @@ final class WriteAdmissionTest {
         sendReport();
         steadyWriter.rate = STEADY_RATE;
         runLoad(40);
+    }
+
+    @Test
+    void countingLimitedPartitionsReadsNoBacklog() {
+        WriteAdmission gateway = new WriteAdmission(
+                () -> fail("the backlog was read"), process.createUrgentScheduler("idle"), process::getMonotonicNs, 2);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(gateway.countLimitedPartitions()).isZero();
     }
 
     @Test

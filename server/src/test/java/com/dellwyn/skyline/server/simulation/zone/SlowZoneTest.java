@@ -6,6 +6,7 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.server.backlog.BacklogMonitor;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.proto.BacklogReport;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
@@ -13,6 +14,7 @@ import com.dellwyn.skyline.server.simulation.Simulation;
 import io.grpc.ClientCall;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,6 +140,20 @@ final class SlowZoneTest {
         assertThat(measureMaxBacklog(Duration.ofSeconds(3)))
                 .isBetween(Duration.ofMillis(800), Duration.ofMillis(1_100));
         assertThat(backlogs.getBacklog().agesNs()).containsOnlyKeys(0, 1);
+    }
+
+    @Test
+    void gatewayWithoutUpdatesGetsNoReportsUntilItsNextUpdate() {
+        AtomicInteger reportCount = new AtomicInteger();
+        cluster.network.setResponseObserver(
+                (_, _, response) -> reportCount.addAndGet(response instanceof BacklogReport ? 1 : 0));
+        getNode(1).cutDuration = Duration.ofMillis(500);
+        simulation.runFor(Duration.ofSeconds(12));
+        assertThat(reportCount.getAndSet(0)).isPositive();
+
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(reportCount).hasValue(0);
+        assertThat(measureMaxBacklog(Duration.ofSeconds(1))).isPositive();
     }
 
     @Test
