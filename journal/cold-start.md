@@ -19,8 +19,8 @@ All full-load runs had an idle Xeon VM with 32 vCPUs. One run logged every colle
 
 ## The heap
 
-The heap now starts at 4 GB, and expands to four times its content whenever that fills half of it. The untouched part takes no memory. It shrinks only after 45 young
-collections without growth, so under load, or after 5 idle minutes. Growth after that expands it again in one step.
+The heap now starts at 4 GB, and expands to four times its content whenever that fills half of it. The untouched part takes no memory. It shrinks only after 16 GB of
+allocation without growth, so under load, or after 5 idle minutes. Growth after that expands it again in one step.
 
 | | before | after |
 | --- | --- | --- |
@@ -34,6 +34,16 @@ collections without growth, so under load, or after 5 idle minutes. Growth after
 | Shrink, and expand again at once | Not built. Each expansion moves the young generation to untouched pages, and the old ones stay resident. |
 | Touch new pages on a background thread | Not built. The next pause uses the new top of the heap within 0.4 s. |
 | Generational Shenandoah | One run with one evaluator: a p99 of 225 ms against 217, 15.1 cores against 13.8, and 32 GB against 14.7. **Wrong guess:** that G1's steady pauses of 15 to 25 ms decide the p99. |
+
+**Open.** In runs of `world` and `realtime`, a heap that had shrunk expanded again within 20 s, with one or two pauses of 200 to 300 ms. Each such expansion now doubles the allocation that the next shrinking needs.
+
+## The young generation
+
+A collection copies the data that is in flight, 60 to 120 MB, whatever the size of the young generation. With 384 MB, `realtime` at 174,000 updates a second had five pauses a second of about 27 ms,
+and the collector took 2.4 of 17.4 cores. The survivor space of 48 MB overflowed, so marking started every 2.5 s.
+
+The young generation now has 96 MB per core of the node, between 384 MB and 1 GB, and at most a twelfth of a large heap. A fifth of that may survive. On three nodes with 32 cores that is 768 MB, which costs 1.15 GB of resident memory in all.
+By calculation it halves the number of pauses. Letting G1 choose the size was not tried: it follows the pause goal, which the pauses already reach.
 
 ## The compiler
 

@@ -35,7 +35,7 @@ At the end, with no update being sent, the partition nodes had a median of 40% i
 | spare | 112 backlog reports | 5% | 16% |
 
 - **Messages cost these machines more than twice what the JVM's own time shows,** in the kernel, the tunnel, the virtual machine's own agent and steal. The simulation's census counts messages, and does not price them.
-- Every gateway that had taken one update still had backlog reports from every node 8 minutes later. That is a term in the square of the node count.
+- Every gateway that had taken one update still had backlog reports from every node 8 minutes later. That is a term in the square of the node count. The cause turned out to be a gauge, which every report to control reads and which polled the backlogs, so no update was needed. The gauge no longer polls, and a gateway closes its streams after 10 s without updates. That has run only in the simulation.
 - A coordinator got about 250 candidate batches a second. Zones were still loading and trucks still being handed off, so how many of those were empty is unknown.
 
 ## What to change, in order
