@@ -35,16 +35,28 @@ for one core as the size of a lagging zone's node, and for the skew of a hot zon
 
 ## Simulation
 
-`CpuSimulation` has hosts with cores, measurements with 20% noise, 3 CPU-s per load, backlogs and a crude admission. It reproduced run G with the old planner.
-These are single seeds of 5,000,000 trucks on hosts of 8 cores, whose speed varies by ±22%, with the rate raised every 20 s. **The old planner had 32 coordinators and the new one 35,** so the rows compare the
-counts of changes, and not the capacity. The new one had 101 zones instead of 70 there, because sampling noise split cold zones, which is fixed.
+`CpuSimulation` has hosts with cores, measurements with 20% noise, 3 CPU-s per load, backlogs and a crude admission. With the old planner it shows run G's churn, and 8 of the 16 cases of `LoadPlanningTest` fail.
+These are single seeds of 5,000,000 trucks on 35 coordinators of 8 cores, whose speed varies by ±22%, with the rate raised every 20 s. The counts are for 80 s at the full rate, and no run was late in them.
 
-| cores for one evaluator per zone | planner | loads and map changes in 80 s at the full rate | late, s | cores of the idlest and the busiest node |
-| --- | --- | --- | --- | --- |
-| 95 | old | 25, 32 | 0 | 1.7, 8.4 |
-| 95 | new | 1, 6 | 0 | 4.2, 6.7 |
-| 130 | old | 36, 36 | 65 | 3.6, 8.6 |
-| 130 | new | 1, 2 | 0 | 4.6, 6.6 |
+| cores for one evaluator per zone | planner | zones | loads, map changes | zones without a twin | cores of the idlest and the busiest node |
+| --- | --- | --- | --- | --- | --- |
+| 95 | old | 49 | 18, 24 | 4 | 1.9, 6.8 |
+| 95 | new | 74 | 0, 2 | 13 | 4.2, 6.7 |
+| 130 | old | 49 | 18, 22 | 24 | 4.1, 6.3 |
+| 130 | new | 74 | 2, 2 | 60 | 4.0, 6.4 |
+
+**The quiet costs redundancy:** the new planner keeps a reserve of a fifth of the cores, and so leaves more zones without a twin. The simulation also charges more for further zones than the engine does (below).
+On 12 machines with a load that fits only once, the old planner was late for 20 and 27 s, and the new one never.
+
+**A mistake in the first simulation.** Successors were ready at once, because the model below it reported them too. With that corrected, a zone that lags beside idle cores, at 18 times the cost per truck, is split two or three times
+within 90 s, but its parts stay so near their serial limit that the writers were still 2.4 s behind after 115 s. That is a limit: a zone that keeps up is not split, however little slack it has. The test uses 12 times.
+The test of a cold start went from 2.2 times the load for 7 s to twice for 5 s, because the former now makes most answers late, and is shed on purpose.
+
+## On one machine
+
+`highway` at scale 1.0 on 32 vCPUs with the other work paused, one run at `42e18977`. Cold code held 19,000 updates/s in the first 5 s. Control waited 8 s for the compiler, and then shed evenly in two steps, to 6, 5 and 5 evaluators.
+The map then stood still for 27 s. The writers' backlog lasted until second 30, so the run **did not hold its load**; the last 10 s had a p99 of 340 to 383 ms on 19 cores.
+Since then, an overload that makes most cuts over 1 s late does not wait for the compiler, and sheds all twins in one step. That has not run at the full load in this comparison.
 
 ## The zone count
 
@@ -59,4 +71,30 @@ The engine benchmark on `anticorrelated` at scale 1.0, one evaluator per zone, o
 The CPU time hardly depends on the count, because a zone's work is mostly its queries' events. Memory and shipping do. So a large cluster can afford zones that are small enough to pack: the default limit now gives
 each coordinator four evaluators, as long as a zone keeps 64,000 trucks. It follows from the fleet and the pool alone, so it holds before the first query.
 
+At the full load with two evaluators, one run each on nearly the same commit and different seeds:
+
+| zones | p99, ms | cores | GB | shipped per update | maximum in the warm-up, s |
+| --- | --- | --- | --- | --- | --- |
+| 9 | 310 | 20.0 | 20.2 | 3.8 | 4.0 |
+| 16 | 300 to 790 by interval | 20 to 21.6 | 23.3 in an earlier run | 4.5 | 2.0 |
+
+Nine zones save about 3 GB and no CPU time, and each takes longer to load and to catch up. The limit of 150,000 trucks stays.
+
 Pools get up to 1.5 times their estimates if there are spares. That is a judgement from the [one-core runs](tick-schedule.md), where slow machines and cold gateways were the limit, and was not measured by itself.
+
+## The zones of filters
+
+Their evaluators followed a hash of their keys alone. A zone that has had queries for 3 s now enters the state with those evaluators, and is a shard like any other. Control cannot start one, since it knows only a digest of a long
+selector. So its changes apply at once, while the other evaluator serves, and a drain of a sole evaluator first adds a second one, which the gateways' shadows load. With one evaluator per zone they are drained, but not balanced.
+Sending the selectors to control would allow that, at up to 192 KiB each in a state that every node gets whole.
+
+## Monitoring on 250 nodes
+
+A storm of status calls kept the control leader's only thread from planning for 8 minutes. Each scrape of a gateway asked for a status, and each status that timed out made that gateway ask all 250 nodes.
+The cluster's metrics now come with the responses to reports. Statuses have a thread of their own, and above 12 nodes are shared at the leader and at each gateway. Only a gateway without a control leader surveys the nodes.
+Idle gateways had also repeated a failed probe of all partitions every 700 ms, which kept the partition nodes saturated. They now back off. None of this has run on those machines again.
+
+## Two smaller bugs
+
+- **Regions took 71 s to become even** after a load of 5,000,000 trucks. By the code, the misplaced trucks lie in the first slots, and once a scan had passed them the pace fell back to a cycle of 30 s. The pace now follows the count of a whole cycle. The gain is not measured.
+- **A drain delayed answers by over 1 s** in one seed. A zone left a replica for a preferred one only after 3 s, but the group removes a leaving replica within 1 s. It now leaves at once.

@@ -45,7 +45,10 @@ final class FreshnessMonitor {
     /** Limits the repetitions of an idle gateway's failed probe, which would otherwise add to an overload. */
     private static final long IDLE_RETRY_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private static final long MAX_IDLE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+    /** Up to that limit, the delay of a repetition is this long, or a twentieth of the time for which probes have failed. */
+    private static final long FIRST_IDLE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
+    private static final int IDLE_BACKOFF_DIVISOR = 20;
 
     record Probe(long sentNanos, Cut confirmed) {}
 
@@ -72,6 +75,7 @@ final class FreshnessMonitor {
     /** Until when the latest probe of an idle gateway shows that all partitions are reachable. */
     private volatile long idleValidityEndNanos;
 
+    private volatile long lastConfirmedNanos;
     private volatile long lastSentNanos;
     private volatile Requirement requirement;
     private volatile @Nullable Probe latestProbe;
@@ -86,6 +90,7 @@ final class FreshnessMonitor {
         activationNanos = startNanos;
         idleValidityEndNanos = startNanos;
         wakeNanos = startNanos;
+        lastConfirmedNanos = startNanos;
         this.requirement = new Requirement(null, startNanos, suspensionClock.getAsLong());
     }
 
@@ -148,7 +153,10 @@ final class FreshnessMonitor {
         boolean isConfirmed = latest != null
                 && latest.sentNanos() == lastSentNanos
                 && latest.confirmed().isFullyConfirmed();
-        long retryNanos = Math.min(nodeCount * IDLE_RETRY_NANOS_PER_NODE, MAX_IDLE_RETRY_NANOS);
+        lastConfirmedNanos = isConfirmed ? nowNanos : lastConfirmedNanos;
+        long retryNanos = Math.min(
+                nodeCount * IDLE_RETRY_NANOS_PER_NODE,
+                Math.max(FIRST_IDLE_RETRY_NANOS, (nowNanos - lastConfirmedNanos) / IDLE_BACKOFF_DIVISOR));
         if (nowNanos - lastUseNanos < IDLE_DELAY_NANOS
                 || nowNanos - lastSentNanos >= (isConfirmed ? idleIntervalNanos : retryNanos)) {
             sendProbe();

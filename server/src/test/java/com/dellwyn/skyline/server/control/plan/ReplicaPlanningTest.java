@@ -247,7 +247,10 @@ final class ReplicaPlanningTest {
         }
         assertThat(cluster.transferRounds).allMatch(List::isEmpty);
 
-        cluster.runSeconds(45);
+        // Node 1 has just lost its leaderships in elections, so it alone waits for 30 s.
+        cluster.runSeconds(20);
+        assertThat(cluster.countLeadersByNode()).isEqualTo(Map.of(2, 20L, 3, 20L));
+        cluster.runSeconds(25);
         assertThat(cluster.countLeadersByNode().values()).containsExactlyInAnyOrder(13L, 13L, 14L);
     }
 

@@ -95,6 +95,19 @@ class FreshnessMonitorTest {
     }
 
     @Test
+    void idleGatewayOfALargeClusterBacksOffDuringALongOutage() {
+        long[] failure = {0, Cut.UNCONFIRMED, 0};
+        runIdleSeconds(20, committed);
+        runIdleSeconds(100, failure);
+        probes.clear();
+
+        runIdleSeconds(60, failure);
+        assertThat(probes).hasSizeBetween(8, 15);
+        runIdleSeconds(8, committed);
+        assertThat(monitor.isEveryPartitionReachable()).isTrue();
+    }
+
+    @Test
     void firstQueryOfAnIdleGatewayGetsAProbeAtOnce() {
         runIdleSeconds(20, committed);
 
