@@ -39,17 +39,23 @@ public final class EvaluatorSimulation {
     private final List<SimulatedQuery> queries = new ArrayList<>();
     private final int maxQueryCount;
     private final boolean isDense;
+    private final boolean keepsProducts;
     private RandomWindows windows = RandomWindows.NONE;
     private long verifiedCount;
 
     private EvaluatorSimulation(long seed, boolean isDense) {
+        this(seed, isDense, false);
+    }
+
+    private EvaluatorSimulation(long seed, boolean isDense, boolean keepsProducts) {
+        this.keepsProducts = keepsProducts;
         this.isDense = isDense;
         random = new SplittableRandom(seed).split();
         scenario = new CrowdedScenario(random, isDense && seed % 4 != 0);
         tile = scenario.drawTile();
         trucks = new Truck[random.nextInt(20) == 0 ? 600 : random.nextInt(3, 120)];
         maxQueryCount = random.nextInt(8) == 0 || isDense ? 40 : 8;
-        WorkLimits limits = random.nextInt(5) == 0 && !isDense
+        WorkLimits limits = random.nextInt(5) == 0 && !isDense && !keepsProducts
                 ? WorkLimits.DEFAULT
                 : new WorkLimits(
                         pick(0, 1, 4, 1_000),
@@ -61,9 +67,8 @@ public final class EvaluatorSimulation {
                         0,
                         6_000,
                         isDense ? pick(4, 40, 640) : 16,
-                        // Half of the seeds keep products, and some of those exceed the limit on their memory.
-                        seed % 8 < 4 ? Integer.MAX_VALUE : (int) (seed % 2),
-                        seed % 16 < 14 ? Integer.MAX_VALUE : 20_000);
+                        keepsProducts ? pick(0, 0, 1, 2) : WorkLimits.PROHIBITIVE_COST,
+                        keepsProducts ? pick(20_000, Integer.MAX_VALUE, Integer.MAX_VALUE) : 0);
         // The reverse order shows a task that depends on an earlier one, and the workers show a state that is not
         // merged.
         Parallelism parallelism = (taskCount, workerLimit, task) -> {
@@ -78,6 +83,7 @@ public final class EvaluatorSimulation {
     /** Runs all kinds of seeds from the first argument to before the second, on all cores. */
     public static void main(String[] arguments) {
         System.out.println(runSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
+        System.out.println(runKeptSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
         System.out.println(runDenseSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
         System.out.println(runRelocationSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
         System.out.println(runWindowSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
@@ -99,6 +105,18 @@ public final class EvaluatorSimulation {
     /** The same with {@link RelocatingQueries} among three evaluators, whose methods and rounding differ. */
     public static long runRelocationSeeds(long firstSeed, long endSeed) {
         return runSeeds(firstSeed, endSeed, seed -> new EvaluatorSimulation(seed, true).runRelocations());
+    }
+
+    /**
+     * Runs all kinds of seeds in turn, with trucks that soon keep their products, and that low limits release again. Except in
+     * relocations, it counts only the answers that were verified while there were such trucks.
+     */
+    public static long runKeptSeeds(long firstSeed, long endSeed) {
+        return runSeeds(firstSeed, endSeed, seed -> {
+            EvaluatorSimulation simulation = new EvaluatorSimulation(seed, seed % 7 == 6, true);
+            simulation.windows = seed % 5 == 4 ? new RandomWindows(simulation.random, 0.6) : RandomWindows.NONE;
+            return seed % 11 == 10 ? simulation.runRelocations() : simulation.run();
+        });
     }
 
     /** Runs the three kinds of seeds in turn, with windows on most queries. Returns the number of refills of windows. */
@@ -200,7 +218,8 @@ public final class EvaluatorSimulation {
 
     private void verifyAnswer(SimulatedQuery query) {
         query.verifyAnswer(oracle);
-        verifiedCount += !isDense || evaluator.getDenseTruckCount() > 0 ? 1 : 0;
+        int truckCount = keepsProducts ? evaluator.getKeptTruckCount() : isDense ? evaluator.getDenseTruckCount() : 1;
+        verifiedCount += truckCount > 0 ? 1 : 0;
     }
 
     private int pick(int... values) {

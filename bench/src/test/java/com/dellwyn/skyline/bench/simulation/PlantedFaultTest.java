@@ -58,7 +58,7 @@ class PlantedFaultTest {
         box without its height ; certificate/BoxBlocks ; offset + V, minV - padding, maxV + padding ; offset + V, maxV - padding, maxV + padding
         products that keep a departed rival ; zone/ComparisonQueue ; block.restoreProducts() ; block.hashCode()
         stale count of a group ; zone/TruckOwners ; group.slots.size() != group.publishedCount ; false
-        removal that outlives an upsert ; zone/AnswerWriter ; !isUpserted(removedSlots.getInt(position)) ; true
+        removal that outlives an upsert ; zone/AnswerWriter ; !upsertedSlots.contains(removedSlots.getInt(position)) ; true
         unwatched member ; zone/ProofEvaluator ; isMember ? liveSquaredChords[rank] ; false ? liveSquaredChords[rank]
         block that takes ties for dominance ; zone/BlockProbability ; == criteria ? 1 : 0 ; == criteria ? 0 : 0
         lane with the higher of two cutoffs ; zone/PickupBlock ; query.cutoff < last.cutoff ; query.cutoff > last.cutoff
@@ -73,14 +73,6 @@ class PlantedFaultTest {
         unwatched proof ; zone/PartProver ; Math.max(unlistedSquaredChord, nearestDominated) ; Watch.NONE
         bound reused for a lower threshold ; zone/ProofEvaluator ; total < parameters.getCutoff() ; true
         large negligible share ; zone/PartProver ; NEGLIGIBLE_SHARE = 1e-13 ; NEGLIGIBLE_SHARE = 1e-4
-        kept product that misses an arrival ; zone/StoredAnswers ; else if (!isPublished ; else if (isPublished
-        complete lane after a lost watch ; zone/ProductUpdater ; products.hasLostWatch ? 0 ; false ? 0
-        lane trusted beyond its complete key ; zone/ProductUpdater ; kernel.liveKeys[lane] > block.keys[COMPLETE_KEY + lane] ; false
-        factor that a new lane never had ; zone/ProductUpdater ; loadRival(block, before, lanes) ; loadRival(block, before, block.usedLanes)
-        search that covers a distant lane ; zone/ProductExtender ; Math.max(disc.radius(), radius) ; disc.radius()
-        kept product that takes ties for dominance ; zone/DecodedFixes ; == criteria ? 1 : 0 ; == criteria ? 0 : 0
-        group with the cutoff of its last query ; zone/QueryGroup ; Math.min(cutoff, query.cutoff) ; query.cutoff
-        released truck without new proofs ; zone/ProductTable ; markReachedPairs(products.owner, products.part, tree, dirty) ; tree.hashCode()
         unmarked proof of a block ; zone/BlockProver ; fleet.getCertificates().markProof(part, copy, listIndex) ; copy.hashCode()
         unmarked proof of one pickup ; zone/PartProver ; bound < previousBound ; false
         lost witness that is no proof ; certificate/RivalChange ; isOnlyWitness && wasNoWitness ; isOnlyWitness
@@ -151,6 +143,26 @@ class PlantedFaultTest {
     void keptProductsTestFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
             throws Exception {
         assertFaultIsFound(KeptProductsTest.class, "runSeeds", fault, className, correctCode, faultyCode);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = ';', textBlock = """
+        kept product that misses an arrival ; zone/StoredAnswers ; else if (!isPublished ; else if (isPublished
+        complete lane after a lost watch ; zone/ProductUpdater ; products.hasLostWatch ? 0 ; false ? 0
+        lane trusted beyond its complete key ; zone/ProductUpdater ; kernel.liveKeys[lane] > block.keys[COMPLETE_KEY + lane] ; false
+        factor that a new lane never had ; zone/ProductUpdater ; loadRival(block, before, lanes) ; loadRival(block, before, block.usedLanes)
+        search that covers a distant lane ; zone/ProductExtender ; Math.max(disc.radius(), radius) ; disc.radius()
+        kept product that takes ties for dominance ; zone/DecodedFixes ; == criteria ? 1 : 0 ; == criteria ? 0 : 0
+        group with the cutoff of its last query ; zone/QueryGroup ; Math.min(cutoff, query.cutoff) ; query.cutoff
+        released truck without new proofs ; zone/ProductTable ; markReachedPairs(products.owner, products.part, tree, dirty) ; tree.hashCode()
+        region that misses an arrival ; zone/ProductExtender ; region.owners().add(rival) ; region.hashCode()
+        region that outlives its watch ; zone/ProductUpdater ; products.regions.clear() ; products.regions.size()
+        region taken for a larger disc ; zone/SearchedRegion ; + disc.radius() + Ball.MARGIN ; + disc.radius() / 2
+        unwatched region ; zone/ProductExtender ; new Watched(products.part, ball) ; new Watched(products.part, disc.withRadius(disc.radius() / 2))
+        """)
+    void keptSimulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
+            throws Exception {
+        assertFaultIsFound(EvaluatorSimulation.class, "runKeptSeeds", fault, className, correctCode, faultyCode);
     }
 
     private void assertFaultIsFound(

@@ -21,6 +21,11 @@ class SimulationTest {
     }
 
     @Test
+    void everyAnswerWithKeptProductsIsExact() {
+        assertThat(EvaluatorSimulation.runKeptSeeds(0, DENSE_SEED_COUNT)).isGreaterThan(10_000);
+    }
+
+    @Test
     void theRemovalOfATruckWithinTheToleranceBelowTheThresholdIsAccepted() {
         assertThat(EvaluatorSimulation.runDenseSeeds(181, 182)).isPositive();
     }

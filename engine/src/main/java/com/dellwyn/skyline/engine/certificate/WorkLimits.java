@@ -12,7 +12,7 @@ package com.dellwyn.skyline.engine.certificate;
  * @param minCloudPickupCount but only if a cluster of its fixes has this many different pickups within twice its radius
  * @param minOverlapFixCount all trucks around a pickup are delegated at once if the clouds that cover it have this many fixes, or fewer for a very low threshold
  * @param maxDenseRivalCount a delegated truck with more rivals near it lists only a sample of them
- * @param minKeptFactorCount a truck keeps its products once a proof of it has taken this many factors
+ * @param keptBlockCost a truck keeps its products if that saves it more than this many factors for 16 pickups; at most {@link #PROHIBITIVE_COST}
  * @param maxKeptBytes but only while the zone's kept products take less memory than this
  */
 public record WorkLimits(
@@ -25,10 +25,11 @@ public record WorkLimits(
         int minCloudPickupCount,
         int minOverlapFixCount,
         int maxDenseRivalCount,
-        int minKeptFactorCount,
+        int keptBlockCost,
         int maxKeptBytes) {
-    public static final WorkLimits DEFAULT =
-            new WorkLimits(8, 256, 2, 64, 48, 200_000, 192, 40_000, 640, 12, 256 << 20);
+    public static final int PROHIBITIVE_COST = 1 << 20;
+
+    public static final WorkLimits DEFAULT = new WorkLimits(8, 256, 2, 64, 48, 200_000, 192, 40_000, 640, 7, 256 << 20);
 
     public WorkLimits withMinOverlapFixCount(int count) {
         return new WorkLimits(
@@ -41,7 +42,7 @@ public record WorkLimits(
                 minCloudPickupCount,
                 count,
                 maxDenseRivalCount,
-                minKeptFactorCount,
+                keptBlockCost,
                 maxKeptBytes);
     }
 }

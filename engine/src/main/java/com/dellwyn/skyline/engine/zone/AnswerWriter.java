@@ -2,7 +2,6 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.model.Candidate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,9 +13,8 @@ final class AnswerWriter {
     private final ZoneTrucks trucks;
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private final IntArrayList removedSlots = new IntArrayList();
-    private final IntArrayList upsertedSlots = new IntArrayList();
+    private final IndexSet upsertedSlots = new IndexSet();
     private final List<byte[]> removedIds = new ArrayList<>();
-    private long[] isUpserted = {};
 
     AnswerWriter(ZoneTrucks trucks) {
         this.trucks = trucks;
@@ -27,10 +25,7 @@ final class AnswerWriter {
         if (value == 0) {
             removedSlots.add(slot);
             removedIds.add(id);
-        } else if (!isUpserted(slot)) {
-            isUpserted = LongArrays.grow(isUpserted, (slot >>> 6) + 1);
-            isUpserted[slot >>> 6] |= 1L << slot;
-            upsertedSlots.add(slot);
+        } else if (upsertedSlots.add(slot)) {
             sendChange(sink, includesDetails, slot, id, value);
         }
     }
@@ -52,19 +47,12 @@ final class AnswerWriter {
     /** Ends the changes of one answer. */
     void sendRemovals(AnswerSink sink) {
         for (int position = 0; position < removedSlots.size(); position++) {
-            if (!isUpserted(removedSlots.getInt(position))) {
+            if (!upsertedSlots.contains(removedSlots.getInt(position))) {
                 sink.onRemoval(removedIds.get(position));
             }
-        }
-        for (int position = 0; position < upsertedSlots.size(); position++) {
-            isUpserted[upsertedSlots.getInt(position) >>> 6] = 0;
         }
         removedSlots.clear();
         removedIds.clear();
         upsertedSlots.clear();
-    }
-
-    private boolean isUpserted(int slot) {
-        return slot >>> 6 < isUpserted.length && (isUpserted[slot >>> 6] & 1L << slot) != 0;
     }
 }

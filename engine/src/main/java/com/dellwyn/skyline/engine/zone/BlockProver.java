@@ -16,9 +16,7 @@ final class BlockProver {
     final PickupBlock pickups = new PickupBlock();
     final BlockProbability probability = new BlockProbability(pickups);
 
-    /** The rivals that were applied since the caller last reset this. */
-    int factorCount;
-
+    private final SavingEstimates.ProofWork work;
     private final CertifiedFleet fleet;
     private final TruckOwners owners;
     private final PartTable parts;
@@ -32,7 +30,8 @@ final class BlockProver {
     /** The applied owners of which the list may have several parts. */
     private final IntArrayList splitOwners = new IntArrayList();
 
-    BlockProver(CertifiedFleet fleet, TruckOwners owners, PartTable parts) {
+    BlockProver(CertifiedFleet fleet, TruckOwners owners, PartTable parts, SavingEstimates.ProofWork work) {
+        this.work = work;
         this.fleet = fleet;
         this.owners = owners;
         this.parts = parts;
@@ -79,7 +78,7 @@ final class BlockProver {
                 int rival = copy.getRivalSlot(listIndex);
                 int rivalOwner = parts.getOwner(rival);
                 if (rivalOwner != owner && tryAddOwner(rival, rivalOwner)) {
-                    factorCount++;
+                    work.factorCount++;
                     byte[] rivalTruck = owners.readTruck(rivalOwner, false, buffer);
                     openLanes &= ~probability.addRivals(rivalTruck, owners.getTruckCount(rivalOwner, false), openLanes);
                 }

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.zone;
 
 import static com.dellwyn.skyline.engine.model.TruckRecord.MAX_FIX_COUNT;
 
+import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
@@ -16,6 +17,8 @@ final class DecodedFixes {
     /** They add up to about 1. */
     final double[] weights = new double[MAX_FIX_COUNT];
 
+    Ball ball = new Ball(0, 0, 0, 0);
+
     /** One bit per fix; see {@link Candidate#maskFixes}. */
     int fixMask;
 
@@ -25,6 +28,7 @@ final class DecodedFixes {
     }
 
     void loadTruck(byte[] truck, long bias) {
+        ball = Candidate.getBall(truck);
         fixMask = Candidate.maskFixes(truck);
         double totalWeight = 0;
         for (int rest = fixMask, fix = 0; rest != 0; rest >>>= 1, fix++) {

@@ -203,6 +203,9 @@ final class PickupScanner {
         storedParts.size(keptCount);
         selectOwners(storedParts);
         selectedOwners.addAll(query.storedValues.keySet());
+        if (query.keptValues != null) {
+            selectedOwners.addAll(query.keptValues.keySet());
+        }
         Arrays.sort(selectedOwners.elements(), 0, selectedOwners.size());
         for (int position = 0; position < selectedOwners.size(); position++) {
             trucks.current.prefetch(prefetcher, selectedOwners, position, ZoneTrucks.TRUCK_PREFETCH_BYTES);
@@ -218,6 +221,7 @@ final class PickupScanner {
                 }
             }
         }
+        query.keptValues = null;
     }
 
     private void selectOwners(IntArrayList selectedParts) {
@@ -237,14 +241,16 @@ final class PickupScanner {
         }
     }
 
-    /** Moves the parts whose certificates are not sufficient from {@code slots} to {@code storedParts}, and drops delegated ones. */
+    /** Moves the parts whose certificates are not sufficient from {@code slots} to {@code storedParts}, and drops delegated and kept ones. */
     private void separateStoredParts() {
         storedParts.clear();
         int keptCount = 0;
         for (int position = 0; position < slots.size(); position++) {
             int part = slots.getInt(position);
             if (!fleet.isSufficient(part)) {
-                storedParts.add(part);
+                if (!stored.isKept(part)) {
+                    storedParts.add(part);
+                }
             } else if (!fleet.isDelegated(part)) {
                 slots.set(keptCount++, part);
             }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import static com.dellwyn.skyline.engine.geometry.Species.INTS;
 import static com.dellwyn.skyline.engine.geometry.Species.MAX_FLOAT_COUNT;
 
+import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Point;
 import java.util.Arrays;
 import java.util.Objects;
@@ -38,8 +39,10 @@ final class ProductBlock {
     /** Of the object, its arrays without products and rivals, and the entries of its lanes in a hash table. */
     private static final int FIXED_BYTES = 720;
 
+    private static final int BALL_SIZE = 4;
+
     /** A rival in the set, and its entry in a reverse list. */
-    private static final int BYTES_PER_RIVAL = 9;
+    private static final int BYTES_PER_RIVAL = 25;
 
     final long[] keys = new long[COMPLETE_KEY + WIDTH];
     final double[] numbers;
@@ -65,14 +68,23 @@ final class ProductBlock {
 
     private byte[] rivalLanes = new byte[MAX_FLOAT_COUNT];
 
+    /** A new lane ranks the set by these, which spares it three cache misses for each rival. */
+    private float[] rivalBalls = new float[BALL_SIZE * MAX_FLOAT_COUNT];
+
     private final @Nullable QueryGroup[] groups = new QueryGroup[WIDTH];
 
     ProductBlock(int fixCount) {
         numbers = new double[PRODUCTS + fixCount * WIDTH];
     }
 
-    long countBytes() {
-        return FIXED_BYTES + (long) Double.BYTES * (numbers.length - PRODUCTS) + (long) BYTES_PER_RIVAL * rivals.length;
+    long countBytes(int fixCount) {
+        return FIXED_BYTES
+                + (long) Double.BYTES * WIDTH * fixCount
+                + (long) BYTES_PER_RIVAL * Math.max(MAX_FLOAT_COUNT, rivalCount + rivalCount / 4);
+    }
+
+    boolean isFull() {
+        return usedLanes == ALL_LANES;
     }
 
     QueryGroup getGroup(int lane) {
@@ -81,7 +93,11 @@ final class ProductBlock {
 
     /** {@code group} must have a lane. */
     int findLane(QueryGroup group) {
-        return Arrays.asList(groups).indexOf(group);
+        int lane = 0;
+        while (!group.equals(groups[lane])) {
+            lane++;
+        }
+        return lane;
     }
 
     /** The block must have a free lane. */
@@ -107,13 +123,6 @@ final class ProductBlock {
         }
     }
 
-    /** Returns the squared chord from {@code pickup} to the pickup of the first lane. */
-    long measureSquaredChord(Point pickup) {
-        int lane = Integer.numberOfTrailingZeros(usedLanes) % WIDTH;
-        return pickup.computeSquaredChord(
-                (int) (keys[X + lane] / -2), (int) (keys[Y + lane] / -2), (int) (keys[Z + lane] / -2));
-    }
-
     int getRival(int index) {
         return rivals[index];
     }
@@ -122,9 +131,18 @@ final class ProductBlock {
         return Byte.toUnsignedInt(rivalLanes[index]);
     }
 
-    /** Records that all lanes have the factor of the rival at {@code index}. */
-    void markApplied(int index) {
+    Ball getRivalBall(int index) {
+        int offset = BALL_SIZE * index;
+        return new Ball(rivalBalls[offset], rivalBalls[offset + 1], rivalBalls[offset + 2], rivalBalls[offset + 3]);
+    }
+
+    /** Records that all lanes have the factor of the rival at {@code index}, whose cloud is in {@code ball}. */
+    void markApplied(int index, Ball ball) {
         rivalLanes[index] = (byte) usedLanes;
+        rivalBalls[BALL_SIZE * index] = ball.x();
+        rivalBalls[BALL_SIZE * index + 1] = ball.y();
+        rivalBalls[BALL_SIZE * index + 2] = ball.z();
+        rivalBalls[BALL_SIZE * index + 3] = ball.radius();
     }
 
     /** Returns the index of {@code owner} in the set, or -1. */
@@ -140,12 +158,13 @@ final class ProductBlock {
     }
 
     /** Adds a rival whose factor all lanes have. */
-    void addRival(int owner) {
+    void addRival(int owner, Ball ball) {
         if (rivalCount == rivals.length) {
             rivals = Arrays.copyOf(rivals, rivalCount + (1 + rivalCount / 64) * MAX_FLOAT_COUNT);
             rivalLanes = Arrays.copyOf(rivalLanes, rivals.length);
+            rivalBalls = Arrays.copyOf(rivalBalls, BALL_SIZE * rivals.length);
         }
-        markApplied(rivalCount);
+        markApplied(rivalCount, ball);
         rivals[rivalCount++] = owner;
     }
 
@@ -153,5 +172,6 @@ final class ProductBlock {
     void removeRival(int index) {
         rivals[index] = rivals[--rivalCount];
         rivalLanes[index] = rivalLanes[rivalCount];
+        System.arraycopy(rivalBalls, BALL_SIZE * rivalCount, rivalBalls, BALL_SIZE * index, BALL_SIZE);
     }
 }

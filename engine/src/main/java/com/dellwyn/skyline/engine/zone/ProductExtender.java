@@ -3,16 +3,18 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Box;
+import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -26,17 +28,25 @@ final class ProductExtender implements TruckIndex.GroupVisitor {
     /** A search grows by up to this factor to cover the discs of other open lanes. */
     private static final float MAX_DISC_GROWTH = 1.4f;
 
+    private static final float MAX_ADDED_RADIUS = (float) (50_000 * Direction.METRE);
+
     /** Among thousands of rivals, those of a few leaves of the index usually make a proof. */
     private static final int FIRST_LEAF_COUNT = 48;
 
     /** The rivals of a search are ranked in portions of this size. */
     private static final int RANKED_COUNT = 256;
 
-    /** The parts that are tried before the index: those that earlier products of the truck have needed. */
-    final IntArrayList likelyRivals = new IntArrayList();
+    private static final int FIRST_READ_COUNT = 4;
 
-    /** The owners that were added to a block. The caller clears them. */
-    final IntArrayList addedRivals = new IntArrayList();
+    /** A search covers this much more than its disc, so that its result serves the pickups nearby. */
+    private static final float REGION_GROWTH = 1.02f;
+
+    private static final int MAX_REGION_COUNT = 32;
+
+    private record Watched(int part, Ball disc) {}
+
+    /** The searches of the index since the caller last reset this. */
+    int searchCount;
 
     private final CertifiedFleet fleet;
     private final TruckTable rows;
@@ -48,25 +58,25 @@ final class ProductExtender implements TruckIndex.GroupVisitor {
     private final DecodedFixes rival = new DecodedFixes();
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
 
-    /** Each has the float bits of a score above a part. */
+    /** Each has the float bits of a score above an owner. */
     private final LongArrayList rankedRivals = new LongArrayList();
 
-    /** The parts of the rivals in the set that an open lane lacks. */
-    private final IntArrayList partlyAppliedRivals = new IntArrayList();
-
+    private final List<Watched> watchedDiscs = new ArrayList<>();
+    private final IntArrayList likelyOwners = new IntArrayList();
+    private final List<Ball> likelyBalls = new ArrayList<>();
     private final IntArrayList rankedOwners = new IntArrayList();
 
     /** By {@link TruckOwners#convertToIndex}, the owners that are in the set or dominate no live fix of an open lane. */
-    private final BitSet isVisited = new BitSet();
-
-    private final IntArrayList visitedIndices = new IntArrayList();
+    private final IndexSet visitedOwners = new IndexSet();
 
     // The extension in progress.
     private ProductBlock block = new ProductBlock(0);
     private long criteria;
     private int openLanes;
     private int leadingLane;
+    private boolean hasPartlyAppliedRivals;
     private Ball disc = new Ball(0, 0, 0, 0);
+    private SearchedRegion found = new SearchedRegion(disc, new IntArrayList(0));
 
     ProductExtender(CertifiedFleet fleet, TruckOwners owners, PartTable parts, ProductKernel kernel) {
         this.fleet = fleet;
@@ -77,63 +87,99 @@ final class ProductExtender implements TruckIndex.GroupVisitor {
     }
 
     /** Returns the disc around the pickup of {@code lane} that ends at {@code key}. Its radius is a chord. */
-    static Ball encloseKey(ProductBlock block, int lane, long key) {
+    private static Ball encloseKey(ProductBlock block, int lane, long key) {
         QueryGroup group = block.getGroup(lane);
         long squaredChord = key + group.disc.pickup().computeSquaredChord(0, 0, 0);
         float chord = (float) (Math.sqrt((double) squaredChord) / Point.EARTH_RADIUS_CM);
         return Ball.encloseDirection(group.direction).withRadius(chord + Ball.MARGIN);
     }
 
-    /** The kernel must have the block and its sums, and has the new sums afterwards. Returns the lanes that became complete. */
+    /** The kernel must have the block and its sums, and has the new sums afterwards. It only appends to the set. Returns the lanes that became complete. */
     int extendBlock(TruckProducts products, ProductBlock newBlock, int lanes) {
         block = newBlock;
         openLanes = lanes;
         criteria = rows.getCriteria(products.part);
-        tryVisit(products.owner);
+        visitedOwners.add(TruckOwners.convertToIndex(products.owner));
+        hasPartlyAppliedRivals = false;
         for (int index = 0; index < block.rivalCount; index++) {
             if ((openLanes & ~block.getRivalLanes(index)) == 0) {
-                tryVisit(block.getRival(index));
+                visitedOwners.add(TruckOwners.convertToIndex(block.getRival(index)));
             } else {
-                partlyAppliedRivals.add(parts.getFirstPart(block.getRival(index)));
+                hasPartlyAppliedRivals = true;
             }
         }
         int completedLanes = 0;
         while (openLanes != 0) {
             leadingLane = Integer.numberOfTrailingZeros(openLanes);
             disc = encloseKey(block, leadingLane, kernel.liveKeys[leadingLane]);
-            rankRivals(partlyAppliedRivals.elements(), partlyAppliedRivals.size());
-            rankRivals(likelyRivals.elements(), likelyRivals.size());
+            for (int index = 0; index < block.rivalCount && hasPartlyAppliedRivals; index++) {
+                rankRival(block.getRival(index), block.getRivalBall(index));
+            }
+            for (int position = 0; position < likelyOwners.size(); position++) {
+                rankRival(likelyOwners.getInt(position), likelyBalls.get(position));
+            }
             if (applyRankedRivals()) {
-                completedLanes |= searchIndex();
+                completedLanes |= searchRivals(products);
             }
         }
-        visitedIndices.forEach(isVisited::clear);
-        visitedIndices.clear();
-        partlyAppliedRivals.clear();
+        visitedOwners.clear();
         return completedLanes;
+    }
+
+    /** Has the next extensions try {@code owner}, which must be a rival, before the index. {@code ball} is only a hint. */
+    void addLikelyRival(int owner, Ball ball) {
+        likelyOwners.add(owner);
+        likelyBalls.add(ball);
+    }
+
+    /** Call it when no worker runs. */
+    void flushWatches() {
+        watchedDiscs.forEach(watched -> fleet.watchRivals(watched.part(), watched.disc()));
+        watchedDiscs.clear();
+    }
+
+    void clearLikelyRivals() {
+        likelyOwners.clear();
+        likelyBalls.clear();
+    }
+
+    /** Adds {@code rival}, which has changed, to the regions that it meets now. */
+    void addToRegions(TruckProducts target, int rival) {
+        long ownCriteria = rows.getCriteria(target.part);
+        for (int part = parts.getFirstPart(rival); part != PartTable.NONE; part = parts.getNextPart(part)) {
+            for (SearchedRegion region : target.regions) {
+                if (Criteria.isNoWorse(rows.getCriteria(part), ownCriteria)
+                        && region.meetsCloud(rows.getBall(part))
+                        && !region.owners().contains(rival)) {
+                    region.owners().add(rival);
+                }
+            }
+        }
+        target.regions.removeIf(region -> region.owners().size() > 2 * SearchedRegion.MAX_OWNER_COUNT);
     }
 
     @Override
     public boolean visitDominators(int[] slots, int count) {
-        rankRivals(slots, count);
+        for (int position = 0; position < count; position++) {
+            int owner = parts.getOwner(slots[position]);
+            Ball ball = rows.getBall(slots[position]);
+            rankRival(owner, ball);
+            if (found.owners().size() <= SearchedRegion.MAX_OWNER_COUNT && found.meetsCloud(ball)) {
+                found.owners().add(owner);
+            }
+        }
         return rankedRivals.size() < RANKED_COUNT || applyRankedRivals();
     }
 
     /** Closes the leading lane, and returns the lanes that became complete. */
-    private int searchIndex() {
+    private int searchRivals(TruckProducts products) {
         int coveredLanes = selectDisc();
-        TruckIndex index = fleet.getIndex();
-        Box box = index.getPlane().enclose(disc);
-        List<Ball> discs = TruckIndex.isWide(box) ? List.of(disc) : List.of();
-        for (int maxLeafCount = FIRST_LEAF_COUNT; ; maxLeafCount = Integer.MAX_VALUE) {
-            index.sampleDominators(frontier, criteria, box, discs, false, maxLeafCount);
-            index.visitDominatorGroups(frontier, criteria, this);
-            if (!applyRankedRivals()) {
-                return 0;
-            }
-            if (!frontier.isSampled()) {
-                break;
-            }
+        SearchedRegion region = null;
+        for (int index = products.regions.size() - 1; index >= 0 && region == null; index--) {
+            region = products.regions.get(index).containsDisc(disc) ? products.regions.get(index) : null;
+        }
+        if (!(region != null ? searchRegion(region) : searchIndex(products))) {
+            return 0;
         }
         coveredLanes &= openLanes;
         for (int rest = coveredLanes; rest != 0; rest &= rest - 1) {
@@ -145,10 +191,54 @@ final class ProductExtender implements TruckIndex.GroupVisitor {
         return coveredLanes;
     }
 
+    /** Returns whether the leading lane is still open. */
+    private boolean searchRegion(SearchedRegion region) {
+        for (int position = 0; position < region.owners().size(); position++) {
+            int owner = region.owners().getInt(position);
+            for (int part = parts.getFirstPart(owner); part != PartTable.NONE; part = parts.getNextPart(part)) {
+                if (Criteria.isNoWorse(rows.getCriteria(part), criteria)) {
+                    rankRival(owner, rows.getBall(part));
+                }
+            }
+        }
+        return applyRankedRivals();
+    }
+
+    /** Returns whether the leading lane is still open. The truck then watches the disc. */
+    private boolean searchIndex(TruckProducts products) {
+        searchCount++;
+        Ball ball = disc.withRadius(REGION_GROWTH * disc.radius());
+        found = new SearchedRegion(ball, new IntArrayList(0));
+        TruckIndex index = fleet.getIndex();
+        Box box = index.getPlane().enclose(ball);
+        List<Ball> discs = TruckIndex.isWide(box) ? List.of(ball) : List.of();
+        for (int maxLeafCount = FIRST_LEAF_COUNT; ; maxLeafCount = Integer.MAX_VALUE) {
+            found.owners().clear();
+            index.sampleDominators(frontier, criteria, box, discs, false, maxLeafCount);
+            index.visitDominatorGroups(frontier, criteria, this);
+            if (!applyRankedRivals()) {
+                return false;
+            }
+            if (!frontier.isSampled()) {
+                break;
+            }
+        }
+        if (found.owners().size() <= SearchedRegion.MAX_OWNER_COUNT) {
+            if (products.regions.size() == MAX_REGION_COUNT) {
+                products.regions.removeFirst();
+            }
+            products.regions.add(found);
+            watchedDiscs.add(new Watched(products.part, ball));
+        } else {
+            watchedDiscs.add(new Watched(products.part, disc));
+        }
+        return true;
+    }
+
     /** Sets the disc of a search for the leading lane, and returns the open lanes whose live fixes it contains. */
     private int selectDisc() {
         disc = encloseKey(block, leadingLane, kernel.liveKeys[leadingLane]);
-        float maxRadius = MAX_DISC_GROWTH * disc.radius();
+        float maxRadius = Math.min(MAX_DISC_GROWTH * disc.radius(), disc.radius() + MAX_ADDED_RADIUS);
         int coveredLanes = 1 << leadingLane;
         for (int rest = openLanes & ~coveredLanes; rest != 0; rest &= rest - 1) {
             int lane = Integer.numberOfTrailingZeros(rest);
@@ -163,34 +253,30 @@ final class ProductExtender implements TruckIndex.GroupVisitor {
     }
 
     /** A score estimates the mean squared distance of a rival's fixes, so the lowest ones make the shortest proof. */
-    private void rankRivals(int[] rivalParts, int count) {
-        for (int position = 0; position < count; position++) {
-            Ball ball = rows.getBall(rivalParts[position]);
-            float chord = disc.computeChord(ball);
-            if (chord - ball.radius() <= disc.radius()) {
-                float score = chord * chord + ball.radius() * ball.radius() / 2;
-                rankedRivals.add((long) Float.floatToRawIntBits(score) << Integer.SIZE | rivalParts[position]);
-            }
+    private void rankRival(int owner, Ball ball) {
+        float chord = disc.computeChord(ball);
+        if (chord - ball.radius() <= disc.radius() && !visitedOwners.contains(TruckOwners.convertToIndex(owner))) {
+            float score = chord * chord + ball.radius() * ball.radius() / 2;
+            rankedRivals.add((long) Float.floatToRawIntBits(score) << Integer.SIZE | Integer.toUnsignedLong(owner));
         }
     }
 
     /** Returns whether the leading lane is still open. */
     private boolean applyRankedRivals() {
         long[] keys = rankedRivals.elements();
-        int count = 0;
-        for (int position = 0; position < rankedRivals.size(); position++) {
-            keys[count] = keys[position];
-            count += isVisited.get(TruckOwners.convertToIndex(parts.getOwner((int) keys[position]))) ? 0 : 1;
-        }
-        Arrays.sort(keys, 0, count);
-        rankedOwners.size(count);
-        for (int position = 0; position < count; position++) {
-            rankedOwners.set(position, parts.getOwner((int) keys[position]));
-        }
-        for (int position = 0; position < count && isLeadingLaneOpen(); position++) {
-            owners.trucks.current.prefetch(prefetcher, rankedOwners, position, ZoneTrucks.TRUCK_PREFETCH_BYTES);
-            if (tryVisit(rankedOwners.getInt(position))) {
-                applyIfNeeded(rankedOwners.getInt(position));
+        Arrays.sort(keys, 0, rankedRivals.size());
+        // Most proofs end after a few rivals, so the prefetched portions start small.
+        for (int from = 0; from < rankedRivals.size() && isLeadingLaneOpen(); from += rankedOwners.size()) {
+            rankedOwners.size(
+                    Math.min(rankedRivals.size() - from, Math.min(FIRST_READ_COUNT + from, Prefetcher.GROUP_SIZE)));
+            for (int position = 0; position < rankedOwners.size(); position++) {
+                rankedOwners.set(position, (int) keys[from + position]);
+            }
+            owners.trucks.current.prefetch(prefetcher, rankedOwners, 0, ZoneTrucks.TRUCK_PREFETCH_BYTES);
+            for (int position = 0; position < rankedOwners.size() && isLeadingLaneOpen(); position++) {
+                if (visitedOwners.add(TruckOwners.convertToIndex(rankedOwners.getInt(position)))) {
+                    applyIfNeeded(rankedOwners.getInt(position));
+                }
             }
         }
         rankedRivals.clear();
@@ -204,27 +290,16 @@ final class ProductExtender implements TruckIndex.GroupVisitor {
     /** Open lanes only close and their live keys only fall, so a rival that is not needed now never is. */
     private void applyIfNeeded(int owner) {
         rival.loadRival(owners.readTruck(owner, false, buffer), criteria);
-        int index = partlyAppliedRivals.isEmpty() ? -1 : block.findRival(owner);
+        int index = hasPartlyAppliedRivals ? block.findRival(owner) : -1;
         kernel.loadRival(block, rival, block.usedLanes & ~(index < 0 ? 0 : block.getRivalLanes(index)));
         if ((kernel.matchDominated(kernel.liveKeys, 0) & openLanes) != 0) {
             if (index < 0) {
-                block.addRival(owner);
-                addedRivals.add(owner);
+                block.addRival(owner, rival.ball);
             } else {
-                block.markApplied(index);
+                block.markApplied(index, rival.ball);
             }
             kernel.multiplyProducts(block, rival, owners.getTruckCount(owner, false));
             openLanes &= kernel.sumProducts(block, STOP_SHARE);
         }
-    }
-
-    private boolean tryVisit(int owner) {
-        int index = TruckOwners.convertToIndex(owner);
-        if (isVisited.get(index)) {
-            return false;
-        }
-        isVisited.set(index);
-        visitedIndices.add(index);
-        return true;
     }
 }

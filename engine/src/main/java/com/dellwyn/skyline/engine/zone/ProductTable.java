@@ -4,9 +4,9 @@ import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.ChartedCurves;
 import com.dellwyn.skyline.engine.certificate.ReverseLists;
-import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -14,18 +14,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which trucks keep their {@link TruckProducts}, and finds those that a batch concerns. A proof from scratch multiplies
- * all its rivals again when one has changed, where a kept product replaces one factor. So a truck is <em>adopted</em> at the first
- * batch that concerns it after a long proof, and is released when it changes while its products have few factors. See
+ * all its rivals again when one has changed, where a kept product replaces one factor. So a truck is <em>adopted</em> once its recent
+ * {@link SavingEstimates} add up to enough, and is released once those of its products add up to a loss. See
  * journal/kept-products.md. Reads may be concurrent.
  */
 final class ProductTable {
     private static final int TYPICAL_LANE_BYTES = 300;
 
+    /** Bounds the time that a batch spends on adopting trucks that it does not concern, to about 20 ms. */
+    private static final int MAX_EARLY_LANE_COUNT = 8_192;
+
     private final CertifiedFleet fleet;
     private final TruckOwners owners;
     private final PartTable parts;
     private final WatchTable watches;
-    private final int minRivalCount;
+    private final SavingEstimates estimates;
     private final Int2ObjectOpenHashMap<TruckProducts> productsByOwner = new Int2ObjectOpenHashMap<>();
 
     /** By {@link TruckOwners#convertToIndex} of a rival, the owners that have it in a block. */
@@ -33,7 +36,10 @@ final class ProductTable {
 
     private final BitSet isAdoptedPart = new BitSet();
 
-    /** By slot, the trucks whose last proofs were long. */
+    /** By slot of a truck that is not adopted, the recent sum of the {@link SavingEstimates}. */
+    private int[] savings = {};
+
+    /** The slots whose sums allow an adoption. */
     private final BitSet isCostly = new BitSet();
 
     private final List<TruckProducts> pendingProducts = new ArrayList<>();
@@ -45,12 +51,13 @@ final class ProductTable {
     private int compactChunkCount;
     private long byteCount;
 
-    ProductTable(CertifiedFleet fleet, TruckOwners owners, PartTable parts, WatchTable watches, WorkLimits limits) {
+    ProductTable(
+            CertifiedFleet fleet, TruckOwners owners, PartTable parts, WatchTable watches, SavingEstimates estimates) {
         this.fleet = fleet;
         this.owners = owners;
         this.parts = parts;
         this.watches = watches;
-        minRivalCount = limits.minKeptFactorCount() * 2 / 3;
+        this.estimates = estimates;
     }
 
     boolean isEmpty() {
@@ -62,7 +69,7 @@ final class ProductTable {
     }
 
     long countBytes() {
-        return byteCount + (long) Integer.BYTES * rivalIndexLimit;
+        return byteCount + (long) Integer.BYTES * (rivalIndexLimit + savings.length);
     }
 
     boolean isAdopted(int part) {
@@ -79,8 +86,13 @@ final class ProductTable {
         return isEmpty() ? null : productsByOwner.get(owner);
     }
 
-    void markCostly(int slot) {
-        isCostly.set(slot);
+    /** Records what kept products would have saved the truck in {@code slot}. */
+    void addSaving(int slot, int saving) {
+        savings = IntArrays.grow(savings, slot + 1);
+        savings[slot] = Math.clamp((long) savings[slot] + saving, estimates.getMinSum(), -estimates.getMinSum());
+        if (isCostly.get(slot) != (savings[slot] >= estimates.getAdoptionSum())) {
+            isCostly.flip(slot);
+        }
     }
 
     void addBytes(long addedBytes) {
@@ -121,13 +133,13 @@ final class ProductTable {
             applyChangedOwner(owners.changedOwners.getInt(position));
         }
         for (TruckProducts products : pendingProducts) {
-            if (isEligible(products.owner)
-                    && parts.getFirstPart(products.owner) == products.part
-                    && (!products.isOutdated || products.hasRivals(minRivalCount))) {
-                dirty.addOwner(products.owner);
-            } else {
+            if (!isEligible(products.owner) || parts.getFirstPart(products.owner) != products.part) {
                 // Its new certificate has made all pairs dirty.
                 releaseTruck(products);
+            } else if (products.savings < 0) {
+                returnToProofs(products, tree, dirty);
+            } else {
+                dirty.addOwner(products.owner);
             }
         }
         pendingProducts.clear();
@@ -186,31 +198,48 @@ final class ProductTable {
         return part != PartTable.NONE && !fleet.getTrucks().isPart(part) && !fleet.isSufficient(part);
     }
 
+    /** Those that need proofs anyway go first. */
     private void adoptCostlyTrucks(long freeBytes, TileTree tree, DirtyPairs dirty) {
-        for (int position = 0, end = dirty.getRangeCount(); position < end && freeBytes > 0; position++) {
+        long freeLaneCount = freeBytes / TYPICAL_LANE_BYTES;
+        for (int position = 0, end = dirty.getRangeCount(); position < end && freeLaneCount > 0; position++) {
             int owner = dirty.getOwner(position);
-            if (TruckOwners.isGroup(owner) || !isCostly.get(owner)) {
-                continue;
-            }
-            isCostly.clear(owner);
-            if (isEligible(owner)) {
-                int part = parts.getFirstPart(owner);
-                watches.removePart(part);
-                productsByOwner.put(owner, new TruckProducts(owner, part));
-                isAdoptedPart.set(part);
-                markReachedPairs(owner, part, tree, dirty);
-                freeBytes -= (long) TYPICAL_LANE_BYTES * (ProductBlock.WIDTH + reachedQueries.cardinality());
+            if (!TruckOwners.isGroup(owner) && isCostly.get(owner)) {
+                freeLaneCount -= adoptIfEligible(owner, tree, dirty);
             }
         }
+        freeLaneCount = Math.min(freeLaneCount, MAX_EARLY_LANE_COUNT);
+        for (int slot = isCostly.nextSetBit(0); slot >= 0 && freeLaneCount > 0; slot = isCostly.nextSetBit(slot)) {
+            freeLaneCount -= adoptIfEligible(slot, tree, dirty);
+        }
+    }
+
+    /** Returns about the number of new lanes. */
+    private int adoptIfEligible(int slot, TileTree tree, DirtyPairs dirty) {
+        isCostly.clear(slot);
+        savings[slot] = estimates.getMinSum();
+        if (!isEligible(slot)) {
+            return 0;
+        }
+        TruckProducts products = new TruckProducts(slot, parts.getFirstPart(slot));
+        watches.removePart(products.part);
+        productsByOwner.put(slot, products);
+        isAdoptedPart.set(products.part);
+        markReachedPairs(slot, products.part, tree, dirty);
+        products.savings = estimates.getInitialSum(reachedQueries.cardinality());
+        return ProductBlock.WIDTH + reachedQueries.cardinality();
     }
 
     private void releaseTrucks(long maxBytes, TileTree tree, DirtyPairs dirty) {
         for (TruckProducts products : List.copyOf(productsByOwner.values())) {
             if (byteCount > maxBytes) {
-                releaseTruck(products);
-                markReachedPairs(products.owner, products.part, tree, dirty);
+                returnToProofs(products, tree, dirty);
             }
         }
+    }
+
+    private void returnToProofs(TruckProducts products, TileTree tree, DirtyPairs dirty) {
+        releaseTruck(products);
+        markReachedPairs(products.owner, products.part, tree, dirty);
     }
 
     private void releaseTruck(TruckProducts products) {

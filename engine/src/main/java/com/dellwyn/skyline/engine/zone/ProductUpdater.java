@@ -7,7 +7,6 @@ import static com.dellwyn.skyline.engine.zone.ProductBlock.VALUE;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Verdict;
-import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
@@ -39,12 +38,11 @@ final class ProductUpdater {
         void acceptValue(Query query, double value);
     }
 
-    private record Watched(int part, Ball disc) {}
-
     private final CertifiedFleet fleet;
     private final TruckOwners owners;
     private final PartTable parts;
     private final WorkMeter meter;
+    private final SavingEstimates estimates;
     private final ProductKernel kernel = new ProductKernel();
     private final ProductExtender extender;
     private final Certificate view = new Certificate();
@@ -53,13 +51,13 @@ final class ProductUpdater {
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private final byte[] rivalBuffer = new byte[Candidate.MAX_BYTE_COUNT];
     private final List<Query> lanelessQueries = new ArrayList<>();
+    private final List<ProductBlock> requestedBlocks = new ArrayList<>();
 
     /** Some of the owners whose reverse lists have the truck. */
     private final IntOpenHashSet listingRivals = new IntOpenHashSet();
 
     // The writes that are held back. The first has pairs of a rival and an owner.
     private final IntArrayList reversePairs = new IntArrayList();
-    private final List<Watched> watchedDiscs = new ArrayList<>();
     private long addedBytes;
 
     // The update in progress.
@@ -74,7 +72,9 @@ final class ProductUpdater {
     private int decodedAfter;
     private boolean isRivalAfter;
 
-    ProductUpdater(CertifiedFleet fleet, TruckOwners owners, PartTable parts, WorkMeter meter) {
+    ProductUpdater(
+            CertifiedFleet fleet, TruckOwners owners, PartTable parts, WorkMeter meter, SavingEstimates estimates) {
+        this.estimates = estimates;
         this.fleet = fleet;
         this.owners = owners;
         this.parts = parts;
@@ -91,29 +91,39 @@ final class ProductUpdater {
         lanelessQueries.forEach(query -> consumer.acceptValue(query, 0));
         IntArrayList changedRivals = products.changedRivals;
         sortDistinct(changedRivals);
+        if (products.isOutdated || products.hasLostWatch) {
+            products.regions.clear();
+        }
+        for (int position = 0; position < changedRivals.size() && !products.regions.isEmpty(); position++) {
+            extender.addToRegions(products, changedRivals.getInt(position));
+        }
         boolean resends = products.isOutdated || owners.trucks.isChanged(products.owner);
         for (ProductBlock block : products.blocks) {
             isBlockLoaded = false;
-            boolean isChanged = block.requestedLanes != 0 || (products.hasLostWatch && block.completeLanes != 0);
+            boolean needsSearch = block.requestedLanes != 0 || (products.hasLostWatch && block.completeLanes != 0);
+            boolean isChanged = false;
             block.completeLanes = products.hasLostWatch ? 0 : block.completeLanes;
             for (int position = 0; position < changedRivals.size(); position++) {
                 isChanged |= applyChange(block, changedRivals.getInt(position));
             }
-            if (isChanged) {
+            if (isChanged || needsSearch) {
+                products.savings += estimates.estimateForUpdate(isChanged ? block.rivalCount : 0);
                 reportValues(block, settleLanes(block), resends, consumer);
+            }
+        }
+        for (int index = products.blocks.size() - 1; index >= 0; index--) {
+            if (products.blocks.get(index).usedLanes == 0) {
+                products.removeEmptyBlock(index);
             }
         }
         endUpdate();
     }
 
-    /** Between batches, makes {@link TruckProducts#getValue} valid for new or moved {@code queries}. No other value changes. */
-    void addQueries(TruckProducts target, List<Query> queries) {
+    /** Between batches, passes on the positive values for new or moved {@code queries}. No other value changes. */
+    void addQueries(TruckProducts target, List<Query> queries, ValueConsumer consumer) {
         startUpdate(target, queries);
-        for (ProductBlock block : products.blocks) {
+        for (ProductBlock block : requestedBlocks) {
             int requestedLanes = block.requestedLanes;
-            if (requestedLanes == 0) {
-                continue;
-            }
             isBlockLoaded = false;
             int prunedLanes = settleLanes(block);
             for (int rest = requestedLanes & ~prunedLanes; rest != 0; rest &= rest - 1) {
@@ -122,7 +132,14 @@ final class ProductUpdater {
                     block.numbers[VALUE + lane] = computeValue(block, lane);
                 }
             }
+            products.savings -= Integer.bitCount(requestedLanes) * estimates.getLaneCost();
             removeLanes(block, prunedLanes);
+        }
+        for (Query query : queries) {
+            double value = query.selectValue(criteria, products.getValue(query.getGroup()));
+            if (value > 0) {
+                consumer.acceptValue(query, value);
+            }
         }
         endUpdate();
     }
@@ -132,11 +149,10 @@ final class ProductUpdater {
         for (int position = 0; position < reversePairs.size(); position += 2) {
             table.addReverseEntry(reversePairs.getInt(position), reversePairs.getInt(position + 1));
         }
-        watchedDiscs.forEach(watched -> fleet.watchRivals(watched.part(), watched.disc()));
+        extender.flushWatches();
         table.addBytes(addedBytes);
         reversePairs.clear();
         reversePairs.trim(ZoneTrucks.MAX_RETAINED_COUNT);
-        watchedDiscs.clear();
         addedBytes = 0;
     }
 
@@ -151,15 +167,10 @@ final class ProductUpdater {
             discardBlocks();
         }
         lanelessQueries.clear();
-        boolean hasFreedLanes = products.isOutdated;
         for (Query query : queries) {
             QueryGroup group = query.getGroup();
             ProductBlock block = products.findBlock(group);
             if (block == null && Criteria.isNoWorse(criteria, query.parameters.worstCriteria()) && !isPruned(group)) {
-                if (!hasFreedLanes) {
-                    products.removeEmptyGroups();
-                    hasFreedLanes = true;
-                }
                 block = products.addLane(group);
                 requestLane(block, group);
             } else if (block == null) {
@@ -171,7 +182,10 @@ final class ProductUpdater {
         lanelessQueries.removeIf(query -> products.findBlock(query.getGroup()) != null);
     }
 
-    private static void requestLane(ProductBlock block, QueryGroup group) {
+    private void requestLane(ProductBlock block, QueryGroup group) {
+        if (block.requestedLanes == 0) {
+            requestedBlocks.add(block);
+        }
         int lane = block.findLane(group);
         block.requestedLanes |= 1 << lane;
         block.numbers[CUTOFF + lane] = group.cutoff;
@@ -185,7 +199,7 @@ final class ProductUpdater {
                 int part = listingRivals.add(rival) ? parts.getFirstPart(rival) : PartTable.NONE;
                 if (part != PartTable.NONE
                         && Criteria.isNoWorse(fleet.getTrucks().getCriteria(part), criteria)) {
-                    extender.likelyRivals.add(part);
+                    extender.addLikelyRival(rival, block.getRivalBall(index));
                 }
             }
         }
@@ -194,19 +208,23 @@ final class ProductUpdater {
         products.changedRivals.clear();
         products.clearBlocks(TruckRecord.getFixCount(owners.readTruck(products.owner, false, buffer)));
         fleet.getCertificates().view(products.part, view);
-        view.collectRivals(Integer.MAX_VALUE, extender.likelyRivals);
+        for (int index = 0; index < view.getRivalCount(); index++) {
+            int part = view.getRivalSlot(index);
+            extender.addLikelyRival(parts.getOwner(part), fleet.getTrucks().getBall(part));
+        }
         view.releaseView();
     }
 
     private void endUpdate() {
-        extender.likelyRivals.clear();
+        extender.clearLikelyRivals();
         if (!listingRivals.isEmpty()) {
             listingRivals.clear();
             listingRivals.trim(RETAINED_SET_SIZE);
         }
-        products.blocks.removeIf(block -> block.usedLanes == 0);
+        requestedBlocks.clear();
         products.changedRivals.clear();
         products.changedRivals.trim(RETAINED_SET_SIZE);
+        products.savings = Math.clamp(products.savings, -1, estimates.getMaxSum(products.getLaneCount()));
         products.isOutdated = false;
         products.hasLostWatch = false;
         products.isPending = false;
@@ -248,7 +266,7 @@ final class ProductUpdater {
         kernel.computeDivisors(before);
         if (tryLoadCurrent(block, rival)
                 && (kernel.matchDominated(kernel.farthestKeys, 0) & (lanes | block.completeLanes)) != 0) {
-            block.markApplied(index);
+            block.markApplied(index, after.ball);
             kernel.replaceFactors(block, after);
             addReverseEntry(rival);
         } else {
@@ -263,7 +281,7 @@ final class ProductUpdater {
                 || (kernel.matchDominated(block.keys, COMPLETE_KEY) & block.completeLanes) == 0) {
             return false;
         }
-        block.addRival(rival);
+        block.addRival(rival, after.ball);
         addReverseEntry(rival);
         if (!block.needsRestart) {
             loadBlock(block);
@@ -313,18 +331,18 @@ final class ProductUpdater {
             restartProducts(block);
             highLanes = kernel.sumProducts(block, 1);
         }
-        block.requestedLanes = 0;
         int openLanes = 0;
         int prunedLanes = 0;
         for (int rest = highLanes; rest != 0; rest &= rest - 1) {
             int lane = Integer.numberOfTrailingZeros(rest);
             if ((block.completeLanes & 1 << lane) == 0 || kernel.liveKeys[lane] > block.keys[COMPLETE_KEY + lane]) {
                 QueryGroup group = block.getGroup(lane);
-                boolean isNeeded = !group.queries.isEmpty() && (products.isOutdated || !isPruned(group));
+                boolean isNeeded = !group.isEmpty() && ((block.requestedLanes & 1 << lane) != 0 || !isPruned(group));
                 openLanes |= isNeeded ? 1 << lane : 0;
                 prunedLanes |= isNeeded ? 0 : 1 << lane;
             }
         }
+        block.requestedLanes = 0;
         if (openLanes != 0) {
             extendBlock(block, openLanes);
         }
@@ -338,18 +356,15 @@ final class ProductUpdater {
     }
 
     private void extendBlock(ProductBlock block, int openLanes) {
-        for (int rest = extender.extendBlock(products, block, openLanes); rest != 0; rest &= rest - 1) {
-            int lane = Integer.numberOfTrailingZeros(rest);
-            Ball disc = ProductExtender.encloseKey(block, lane, block.keys[COMPLETE_KEY + lane]);
-            watchedDiscs.add(new Watched(products.part, disc));
-        }
-        for (int position = 0; position < extender.addedRivals.size(); position++) {
-            int rival = extender.addedRivals.getInt(position);
-            if (addReverseEntry(rival)) {
-                extender.likelyRivals.add(parts.getFirstPart(rival));
+        int previousRivalCount = block.rivalCount;
+        extender.searchCount = 0;
+        int completedLanes = extender.extendBlock(products, block, openLanes);
+        products.savings += estimates.estimateForSearches(Integer.bitCount(completedLanes), extender.searchCount);
+        for (int index = previousRivalCount; index < block.rivalCount; index++) {
+            if (addReverseEntry(block.getRival(index))) {
+                extender.addLikelyRival(block.getRival(index), block.getRivalBall(index));
             }
         }
-        extender.addedRivals.clear();
     }
 
     private void restartProducts(ProductBlock block) {
@@ -358,7 +373,7 @@ final class ProductUpdater {
         for (int index = block.rivalCount - 1; index >= 0; index--) {
             int rival = block.getRival(index);
             if (tryLoadCurrent(block, rival)) {
-                block.markApplied(index);
+                block.markApplied(index, after.ball);
                 kernel.multiplyProducts(block, after, owners.getTruckCount(rival, false));
             } else {
                 block.removeRival(index);

@@ -32,6 +32,9 @@ final class ProofEvaluator {
     private record WatchChange(
             int part, Query query, @Nullable Watch watch) {}
 
+    /** Since {@link #loadOwner}. */
+    final SavingEstimates.ProofWork work = new SavingEstimates.ProofWork();
+
     private final CertifiedFleet fleet;
     private final TruckOwners owners;
     private final PartTable parts;
@@ -54,7 +57,6 @@ final class ProofEvaluator {
     private final long[] liveSquaredChords = new long[TruckRecord.MAX_FIX_COUNT];
     private final int[][] unlistedRivals = new int[TruckRecord.MAX_FIX_COUNT][];
     private int loadedOwner;
-    private int blockCount;
     private byte[] truck = buffer;
 
     /** The last evaluation of the loaded owner, whose total is exact unless it is below the cutoff of those parameters. */
@@ -73,8 +75,8 @@ final class ProofEvaluator {
         this.fleet = fleet;
         this.owners = owners;
         this.parts = parts;
-        block = new BlockProver(fleet, owners, parts);
-        prover = new PartProver(fleet, owners, parts, limits.maxProofCount());
+        block = new BlockProver(fleet, owners, parts, work);
+        prover = new PartProver(fleet, owners, parts, limits.maxProofCount(), work);
     }
 
     /** Selects the owner to evaluate. One that is absent or has a sufficient certificate is in no answer here. */
@@ -82,9 +84,7 @@ final class ProofEvaluator {
         loadedOwner = owner;
         ownParts.clear();
         lastParameters = null;
-        blockCount = 0;
-        block.factorCount = 0;
-        prover.factorCount = 0;
+        work.clear();
         int firstPart = parts.getFirstPart(owner);
         if (firstPart == PartTable.NONE || fleet.isSufficient(firstPart)) {
             return;
@@ -141,11 +141,6 @@ final class ProofEvaluator {
         }
     }
 
-    /** Returns the mean number of factors for a block of pickups, since {@link #loadOwner}. */
-    int countFactorsPerBlock() {
-        return (block.factorCount + prover.factorCount) / Math.max(1, blockCount);
-    }
-
     /** Returns the probability of the loaded owner if it is a member of {@code query}, and otherwise 0. */
     double evaluate(Query query) {
         return evaluate(query, NO_LANE);
@@ -153,7 +148,7 @@ final class ProofEvaluator {
 
     /** Fills the block with queries from index {@code first} on. A lane whose bounds reach its cutoff has all listed rivals. */
     private void boundBlock(List<Query> queries, int first) {
-        blockCount++;
+        work.blockCount++;
         block.pickups.clear();
         queryLanes.clear();
         for (int index = first, lane;

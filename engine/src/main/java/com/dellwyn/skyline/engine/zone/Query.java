@@ -29,6 +29,10 @@ public final class Query {
     @Nullable
     DenseQuery dense;
 
+    /** Between {@link StoredAnswers#addQueries} and the scan, the tracked trucks that keep their products. */
+    @Nullable
+    Int2DoubleOpenHashMap keptValues;
+
     /** Null unless the query has been scanned with its current parameters. */
     @Nullable
     QueryGroup group;

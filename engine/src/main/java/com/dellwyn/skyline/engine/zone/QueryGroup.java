@@ -21,6 +21,11 @@ final class QueryGroup {
         direction = disc.pickup().toDirection();
     }
 
+    /** Reads only this object, where the list would be another cache miss. */
+    boolean isEmpty() {
+        return cutoff == Double.POSITIVE_INFINITY;
+    }
+
     void addQuery(Query query) {
         queries.add(query);
         cutoff = Math.min(cutoff, query.cutoff);

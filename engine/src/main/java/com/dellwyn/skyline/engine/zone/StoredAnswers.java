@@ -9,6 +9,7 @@ import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Keeps the entries of the owners whose certificates are not sufficient: split clouds, and trucks with too many rivals to
@@ -40,18 +42,22 @@ final class StoredAnswers {
 
     private final class Worker {
         final ProofEvaluator proofs = new ProofEvaluator(fleet, owners, parts, limits, meter);
-        final ProductUpdater updater = new ProductUpdater(fleet, owners, parts, meter);
+        final ProductUpdater updater = new ProductUpdater(fleet, owners, parts, meter, estimates);
         final List<Change> changes = new ArrayList<>();
-        final IntArrayList costlySlots = new IntArrayList();
+
+        /** Pairs of a slot and its estimate. */
+        final IntArrayList savings = new IntArrayList();
+
         final DirtyPairs newPairs = new DirtyPairs();
         final List<Query> dirtyQueries = new ArrayList<>();
         final DoubleArrayList values = new DoubleArrayList();
         final LongArrayList words = new LongArrayList();
         final IntArrayList slots = new IntArrayList();
 
-        void recordCost(int loadedOwner) {
-            if (!TruckOwners.isGroup(loadedOwner) && proofs.countFactorsPerBlock() >= limits.minKeptFactorCount()) {
-                costlySlots.add(loadedOwner);
+        void recordSaving(int owner, int saving) {
+            if (!TruckOwners.isGroup(owner)) {
+                savings.add(owner);
+                savings.add(saving);
             }
         }
     }
@@ -61,6 +67,7 @@ final class StoredAnswers {
     private final PartTable parts;
     private final WorkLimits limits;
     private final WorkMeter meter;
+    private final SavingEstimates estimates;
     private final Parallelism parallelism;
     private final WatchTable watches;
     private final ProductTable keptProducts;
@@ -82,7 +89,8 @@ final class StoredAnswers {
         this.meter = meter;
         this.parallelism = parallelism;
         watches = new WatchTable(fleet);
-        keptProducts = new ProductTable(fleet, owners, parts, watches, limits);
+        estimates = new SavingEstimates(limits.keptBlockCost());
+        keptProducts = new ProductTable(fleet, owners, parts, watches, estimates);
     }
 
     static boolean isChange(double valueBefore, double valueAfter) {
@@ -127,10 +135,8 @@ final class StoredAnswers {
     /** Evaluates the dirty pairs, after the fleet's batch. {@code waveListener} runs between bounded shares of them. */
     void updateValues(TileTree tree, long cacheLimitBytes, BatchChanges log, Runnable waveListener) {
         keptProducts.planBatch(tree, Math.min(cacheLimitBytes, limits.maxKeptBytes()), dirty);
-        runOwnerTasks(Arrays.asList(tree.queries), this::evaluateOwner, () -> {
-            workers.forEach(worker -> applyChanges(worker.changes, log));
-            waveListener.run();
-        });
+        runOwnerTasks(
+                Arrays.asList(tree.queries), this::evaluateOwner, change -> applyChange(change, log), waveListener);
         keptProducts.compactReverseLists();
     }
 
@@ -160,9 +166,18 @@ final class StoredAnswers {
         workers.forEach(worker -> worker.newPairs.moveTo(dirty));
         runOwnerTasks(
                 queries,
-                (worker, owner, newQueries) ->
-                        worker.updater.addQueries(Objects.requireNonNull(keptProducts.findProducts(owner)), newQueries),
+                this::addToProducts,
+                change -> {
+                    Query query = change.query();
+                    query.keptValues = Objects.requireNonNullElseGet(query.keptValues, Int2DoubleOpenHashMap::new);
+                    query.keptValues.put(change.owner(), change.value());
+                },
                 () -> {});
+    }
+
+    /** Returns whether {@link Query#keptValues} stands for {@code part}, so that a scan need not select it. */
+    boolean isKept(int part) {
+        return keptProducts.isAdopted(part);
     }
 
     /** Must precede a change of the parameters of {@code query}, and its closing. Its stored values stay. */
@@ -181,14 +196,13 @@ final class StoredAnswers {
      * sufficient, and otherwise 0. {@link #flushProofs} must follow before the next batch.
      */
     double evaluatePair(int workerIndex, int owner, Query query) {
-        TruckProducts products = keptProducts.findProducts(owner);
-        if (products != null) {
-            return query.selectValue(fleet.getTrucks().getCriteria(products.part), products.getValue(query.getGroup()));
+        if (keptProducts.findProducts(owner) != null) {
+            return query.keptValues == null ? 0 : query.keptValues.get(owner);
         }
         Worker worker = workers.get(workerIndex);
         worker.proofs.loadOwner(owner);
         double value = worker.proofs.evaluate(query);
-        worker.recordCost(owner);
+        worker.recordSaving(owner, estimates.estimateForPickup(worker.proofs.work));
         return value;
     }
 
@@ -197,18 +211,25 @@ final class StoredAnswers {
         workers.forEach(worker -> {
             worker.proofs.flush(watches);
             worker.updater.flush(keptProducts);
-            worker.costlySlots.forEach(keptProducts::markCostly);
-            worker.costlySlots.clear();
+            for (int position = 0; position < worker.savings.size(); position += 2) {
+                keptProducts.addSaving(worker.savings.getInt(position), worker.savings.getInt(position + 1));
+            }
+            worker.savings.clear();
+            worker.savings.trim(ZoneTrucks.MAX_RETAINED_COUNT);
         });
     }
 
     /** Runs {@code task} for each owner of the dirty pairs, whose indices are those of {@code queries}, and clears them. */
-    private void runOwnerTasks(List<Query> queries, OwnerTask task, Runnable waveListener) {
+    private void runOwnerTasks(
+            List<Query> queries, OwnerTask task, Consumer<Change> changeConsumer, Runnable waveListener) {
         int[] starts = dirty.groupByOwner();
         int ownerCount = starts.length - 1;
         long pairsPerOwner = 1 + dirty.getPairCount() / Math.max(1, ownerCount);
         int ownersPerTask = Math.clamp(PAIRS_PER_TASK / pairsPerOwner, 1, PAIRS_PER_TASK);
         for (int waveStart = 0, waveEnd; waveStart < ownerCount; waveStart = waveEnd) {
+            if (waveStart > 0) {
+                waveListener.run();
+            }
             int first = waveStart;
             waveEnd = findWaveEnd(starts, first);
             parallelism.runRanges(waveEnd - first, ownersPerTask, (workerIndex, from, to) -> {
@@ -227,7 +248,10 @@ final class StoredAnswers {
                 worker.dirtyQueries.clear();
             });
             flushProofs();
-            waveListener.run();
+            workers.forEach(worker -> {
+                worker.changes.forEach(changeConsumer);
+                worker.changes.clear();
+            });
         }
         dirty.clear();
     }
@@ -262,14 +286,18 @@ final class StoredAnswers {
         for (int index = 0; index < dirtyQueries.size(); index++) {
             recorder.acceptValue(dirtyQueries.get(index), worker.values.getDouble(index));
         }
-        worker.recordCost(owner);
+        worker.recordSaving(owner, estimates.estimateForBatch(worker.proofs.work, isRecordChanged));
     }
 
-    private static void applyChanges(List<Change> changes, BatchChanges log) {
-        for (Change change : changes) {
-            double previous = change.query().storeValue(change.owner(), change.value());
-            log.addChange(change.query(), change.owner(), previous, change.value());
-        }
-        changes.clear();
+    private void addToProducts(Worker worker, int owner, List<Query> newQueries) {
+        worker.updater.addQueries(
+                Objects.requireNonNull(keptProducts.findProducts(owner)),
+                newQueries,
+                (query, value) -> worker.changes.add(new Change(query, owner, value)));
+    }
+
+    private static void applyChange(Change change, BatchChanges log) {
+        double previous = change.query().storeValue(change.owner(), change.value());
+        log.addChange(change.query(), change.owner(), previous, change.value());
     }
 }

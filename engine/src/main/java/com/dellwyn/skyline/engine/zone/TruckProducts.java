@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.geometry.Point;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -13,10 +14,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class TruckProducts {
     private static final int FIXED_BYTES = 300;
+    private static final int SPARE_TRIAL_COUNT = 4;
 
     final int owner;
     final int part;
     final List<ProductBlock> blocks = new ArrayList<>(1);
+
+    final List<SearchedRegion> regions = new ArrayList<>(0);
+
+    /** The recent sum of the {@link SavingEstimates}. */
+    int savings;
 
     // What the next update must handle.
 
@@ -37,6 +44,12 @@ final class TruckProducts {
 
     private final IdentityHashMap<QueryGroup, ProductBlock> blocksByGroup = new IdentityHashMap<>(ProductBlock.WIDTH);
 
+    /** By block, the coordinates of its first pickup. */
+    private final IntArrayList anchors = new IntArrayList(0);
+
+    /** The block that takes a pickup whose nearest block is full. */
+    private int spareIndex;
+
     private int fixCount;
 
     TruckProducts(int owner, int part) {
@@ -44,17 +57,17 @@ final class TruckProducts {
         this.part = part;
     }
 
+    /** Extrapolates from one block, because a move must not read them all. */
     long countBytes() {
-        long byteCount = FIXED_BYTES;
-        for (ProductBlock block : blocks) {
-            byteCount += block.countBytes();
-        }
-        return byteCount;
+        return FIXED_BYTES
+                + (long) SearchedRegion.BYTE_COUNT * regions.size()
+                + (blocks.isEmpty()
+                        ? 0
+                        : blocks.size() * blocks.get(blocks.size() / 2).countBytes(fixCount));
     }
 
-    /** Returns whether some block has at least {@code count} rivals. */
-    boolean hasRivals(int count) {
-        return blocks.stream().anyMatch(block -> block.rivalCount >= count);
+    int getLaneCount() {
+        return blocksByGroup.size();
     }
 
     @Nullable
@@ -68,25 +81,34 @@ final class TruckProducts {
         return block == null ? 0 : block.numbers[ProductBlock.VALUE + block.findLane(group)];
     }
 
-    /** Gives {@code group} a lane in the nearest block that has a free one, or else in a new block. */
-    ProductBlock addLane(QueryGroup group) {
-        Point pickup = group.disc.pickup();
-        ProductBlock nearest = null;
-        // The blocks of a rebuild fill one after another, so only the last has a free lane.
-        for (int index = isOutdated ? Math.max(0, blocks.size() - 1) : 0; index < blocks.size(); index++) {
-            ProductBlock block = blocks.get(index);
-            if (block.usedLanes != ProductBlock.ALL_LANES
-                    && (nearest == null || block.measureSquaredChord(pickup) < nearest.measureSquaredChord(pickup))) {
-                nearest = block;
+    /** There must be a block. */
+    private ProductBlock findNearestBlock(Point pickup) {
+        int nearestIndex = 0;
+        long nearestSquaredChord = Long.MAX_VALUE;
+        for (int index = 0; index < blocks.size(); index++) {
+            long squaredChord = pickup.computeSquaredChord(
+                    anchors.getInt(3 * index), anchors.getInt(3 * index + 1), anchors.getInt(3 * index + 2));
+            if (squaredChord < nearestSquaredChord) {
+                nearestSquaredChord = squaredChord;
+                nearestIndex = index;
             }
         }
-        if (nearest == null) {
-            nearest = new ProductBlock(fixCount);
-            blocks.add(nearest);
+        return blocks.get(nearestIndex);
+    }
+
+    /** Gives {@code group} a lane: in the nearest block if that has a free one, or else in another. */
+    ProductBlock addLane(QueryGroup group) {
+        Point pickup = group.disc.pickup();
+        // The blocks of a rebuild fill one after another, so only the last has a free lane.
+        ProductBlock block = blocks.isEmpty() ? null : isOutdated ? blocks.getLast() : selectBlock(pickup);
+        if (block == null || block.isFull()) {
+            block = new ProductBlock(fixCount);
+            blocks.add(block);
+            anchors.addAll(IntList.of(pickup.x(), pickup.y(), pickup.z()));
         }
-        nearest.addLane(group);
-        blocksByGroup.put(group, nearest);
-        return nearest;
+        block.addLane(group);
+        blocksByGroup.put(group, block);
+        return block;
     }
 
     void removeLane(ProductBlock block, int lane) {
@@ -94,21 +116,41 @@ final class TruckProducts {
         block.removeLane(lane);
     }
 
-    /** Frees the lanes whose queries have all moved or closed. */
-    void removeEmptyGroups() {
-        for (ProductBlock block : blocks) {
-            for (int rest = block.usedLanes; rest != 0; rest &= rest - 1) {
-                int lane = Integer.numberOfTrailingZeros(rest);
-                if (block.getGroup(lane).queries.isEmpty()) {
-                    removeLane(block, lane);
-                }
-            }
-        }
+    void removeEmptyBlock(int index) {
+        blocks.remove(index);
+        anchors.removeElements(3 * index, 3 * index + 3);
+        spareIndex = 0;
     }
 
     void clearBlocks(int newFixCount) {
         fixCount = newFixCount;
         blocks.clear();
+        anchors.clear();
+        spareIndex = 0;
         blocksByGroup.clear();
+    }
+
+    /** Returns a block that is full only if a new one is due. After a short move, the nearest has the lane that the query has left. */
+    private ProductBlock selectBlock(Point pickup) {
+        ProductBlock nearest = findNearestBlock(pickup);
+        if (tryFreeLane(nearest)) {
+            return nearest;
+        }
+        // Each block gets its turn, so the lanes of queries that have left cannot pile up.
+        for (int count = 0; count < SPARE_TRIAL_COUNT && !tryFreeLane(blocks.get(spareIndex)); count++) {
+            spareIndex = (spareIndex + 1) % blocks.size();
+        }
+        return blocks.get(spareIndex);
+    }
+
+    /** Frees the lanes whose queries have all moved or closed, and returns whether the block has a free lane. */
+    private boolean tryFreeLane(ProductBlock block) {
+        for (int rest = block.usedLanes; rest != 0; rest &= rest - 1) {
+            int lane = Integer.numberOfTrailingZeros(rest);
+            if (block.getGroup(lane).isEmpty()) {
+                removeLane(block, lane);
+            }
+        }
+        return !block.isFull();
     }
 }

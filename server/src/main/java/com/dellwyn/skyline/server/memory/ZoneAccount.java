@@ -23,6 +23,9 @@ public final class ZoneAccount implements MemoryBudget {
     private static final double MAX_QUERY_SHARE = 0.3;
     private static final double MAX_QUERY_SHARE_IF_FULL = 0.02;
 
+    /** Of the state that only saves time. */
+    private static final double MAX_CACHE_SHARE = 0.02;
+
     // A zone that grows by less in a tick, or queues less, is not the cause of a shortage.
     private static final double MAX_EXEMPT_GROWTH_SHARE = 0.002;
     private static final double MAX_EXEMPT_QUEUE_SHARE = 0.01;
@@ -127,6 +130,11 @@ public final class ZoneAccount implements MemoryBudget {
     public boolean releaseDeltas() {
         details.releaseBytes();
         return hasDroppedDelta.getAndSet(false);
+    }
+
+    @Override
+    public long getCacheLimitBytes() {
+        return ledger.isFull() ? 0 : (long) (MAX_CACHE_SHARE * heapBytes);
     }
 
     @Override
