@@ -62,6 +62,27 @@ final class UpdateWriterTest {
         client.close();
     }
 
+    @Test
+    void leavesACutOffGatewayThatRefusesSingleUpdates() {
+        gateway.updateHandler = request -> createResponse(request, _ -> "");
+        var directUpdateCount = new AtomicInteger();
+        try (var cutOff = new FakeGateway();
+                var client = new SkylineClient(new ClientOptions(List.of(gateway.getUrl(), cutOff.getUrl())))) {
+            cutOff.partitionsHealth = HealthCheck.NOT_SERVING;
+            cutOff.updateHandler = request -> {
+                directUpdateCount.set(0);
+                return createResponse(request, _ -> "UNAVAILABLE");
+            };
+            UpdateWriter writer = client.openWriter();
+
+            for (int count = 0; count < 500 && directUpdateCount.incrementAndGet() < 20; count++) {
+                assertThat(writer.submit(createUpdate("T")).join().getApplied()).isTrue();
+            }
+
+            assertThat(directUpdateCount).hasValue(20);
+        }
+    }
+
     /** The model refuses an update whose predecessor is missing, as a partition refuses a partial update. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
