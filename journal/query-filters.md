@@ -71,7 +71,10 @@ The tree's old shape had been chosen to avoid scans. Other fleets, before and af
 
 The limit of 1.5 cores was per zone, so the 20 nearby zones of the US could admit 30 cores on any cluster. A node's zones now share half of its cores.
 A full zone also refused, and so ended, any query whose estimate rose at a move. Moves now have twice the limits.
-**That no other query suffers past the limit has not been measured at the full load.** Half of a node may be more than its other zones leave.
+
+**"No other query suffers" does not hold yet.** One client subscribed 3,000 block lists in 15 s beside `private-filters` at scale 0.03, on three nodes and four vCPUs of a busy machine.
+376 were refused, but the others' p99 rose from 222 ms to 3.2 s for 20 s, and then returned to 236 ms. Each node had counted the whole machine's cores, which is fixed.
+The limit also covers only the steady cost: nothing paces the openings and their estimates, and the queries of one client can take all of it. The full load was not tried.
 
 ## Open
 

@@ -59,7 +59,7 @@ final class ZoneRegistry {
                 links,
                 new ZoneAdmission(services),
                 new AtomicInteger(),
-                new QueryBudget.NodeShare(services.runtime().getCoreCount()));
+                new QueryBudget.NodeShare(services.coreCount()));
     }
 
     /** Returns the zone, which stays until it is released. */

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
  * @param zonePool runs the zones that clients wait for
  * @param loadingPool runs the zones that load from the partitions, or prepare a planned move
  * @param coldStartPool runs the serial steps of the loads that clients wait for while the node has no live zone
+ * @param coreCount the node's share of its machine's cores
  */
 public record ZoneServices(
         int nodeId,
@@ -24,4 +25,5 @@ public record ZoneServices(
         Executor loadingPool,
         Executor coldStartPool,
         HeapLedger ledger,
-        MeterRegistry meters) {}
+        MeterRegistry meters,
+        int coreCount) {}

@@ -110,7 +110,8 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
                     pools.getLoadingPool(),
                     pools.getColdStartPool(),
                     ledger,
-                    registry)));
+                    registry,
+                    Math.max(1, runtime.getCoreCount() / config.getSettings().getNodesPerMachine()))));
             services.addAll(coordinatorRole.getServices());
         } else {
             coordinatorRole = null;

@@ -36,7 +36,8 @@ final class ZoneBackoffTest {
                     Runnable::run,
                     Runnable::run,
                     ledger,
-                    new SimpleMeterRegistry()));
+                    new SimpleMeterRegistry(),
+                    1));
             ZoneKey zone = ZoneKey.getDefaultInstance();
             int attemptCount = 0;
             for (int tick = 0; tick < 600; tick++) {

@@ -52,7 +52,8 @@ final class ZoneNode {
                 process::startVirtualThread,
                 process::startVirtualThread,
                 new HeapLedger(process.getMaxHeapBytes(), () -> partitionBytes, HeapProbe.NONE),
-                meters));
+                meters,
+                process.getCoreCount()));
         BacklogReporter reporter = new BacklogReporter(
                 process, views, _ -> hasUnreachablePeer, coordinator::measureBacklogs, candidates::measureBacklogs);
         network.startServer(
