@@ -82,6 +82,19 @@ Nine zones save about 3 GB and no CPU time, and each takes longer to load and to
 
 Pools get up to 1.5 times their estimates if there are spares. That is a judgement from the [one-core runs](tick-schedule.md), where slow machines and cold gateways were the limit, and was not measured by itself.
 
+## Messages with the larger pools
+
+`MessageCensus`, as [before](lanes-and-evaluators.md#messages-on-1000-nodes): messages per node and second, as the mean and the maximum.
+
+| pool | 250 nodes | 1,000 nodes | before, 1,000 nodes |
+| --- | --- | --- | --- |
+| control, 3 nodes | 147 / 418 | 346 / 1,016 | 292 / 856 |
+| partitions, 30 nodes (before: 20) | 2,021 / 2,455 | 2,163 / 2,831 | 2,432 / 2,706 |
+| coordinators, 92 nodes (61) | 647 / 1,498 | 702 / 1,580 | 667 / 1,169 |
+| gateways, 39 nodes (26) | 387 / 416 | 381 / 403 | 327 / 354 |
+
+**A lead:** a coordinator has 160 pings a second, nearly all with other coordinators. A node with a backlog pings every node with engines to learn whether a failover is under way, which is the probable source. That grows with the pool.
+
 ## The zones of filters
 
 Their evaluators followed a hash of their keys alone. A zone that has had queries for 3 s now enters the state with those evaluators, and is a shard like any other. Control cannot start one, since it knows only a digest of a long
