@@ -32,6 +32,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Certificates for any fleet](partial-certificates.md)
 - [Certificates on roads and across continents](roads.md)
 - [Kept products](kept-products.md)
+- [Pickup moves](pickup-moves.md)
 - [The engine's index and memory layout](engine-memory-layout.md)
 - [Trucks whose clouds overlap](dense-overlap.md)
 - [Short proofs for dense trucks](dense-proofs.md)

@@ -17,7 +17,7 @@ In the outliers, 95 to 99% of the proofs followed the change of one rival, and m
 
 ## Design
 
-A truck with long proofs keeps the product of each fix at each pickup, in blocks of 8 pickups that share one set of rivals. A changed rival costs two factors per block.
+A truck that gains from it keeps the product of each fix at each pickup, in blocks of 8 pickups that share one set of rivals. A changed rival costs two factors per block.
 
 | question | choice | rejected, and why |
 | --- | --- | --- |
@@ -42,3 +42,40 @@ In these runs, 7085 reached a limit of 2 KB per truck on the memory, which has s
 **Wrong guesses.** I expected a truck's own change to be the costly case, and released its products then. But that costs a proof from scratch and another at the next adoption.
 And in the first version a moved pickup multiplied the block's whole set again, which doubled the cost of moves. A pickup moves as often as a truck, and a block has eight of them.
 A new lane now takes only the rivals that it needs.
+
+## Which trucks keep products
+
+**The length of a proof was the wrong rule, and was on main for about 40 minutes.** The table above has the fleets that I had chosen for their long proofs. Four simultaneous runs on two others, as evaluation + moves:
+
+| kept from this many factors | 7233, first second | `highway`, seed 7307 | 9025 |
+| --- | --- | --- | --- |
+| 12 | 766 + 216 | 224 + 88 | 739 + 228 |
+| 24 | 684 + 189 | 227 + 56 | 664 + 173 |
+| 48 | 805 + 183 | 251 + 54 | 722 + 126 |
+| never | 1,963 + 151 | 238 + 43 | 685 + 101 |
+
+On a road, 16 pickups need 20 rivals together but three each, and a rival's curve already tells which pickups it concerns. A lane for a moved pickup costs about 4 µs more than its proof, in cache misses on the truck's many small objects.
+So each truck now sums what kept products would save it, or do save it (`SavingEstimates`). The gain of 7306 in the first table was mostly noise, which shows once the time is divided by that of the certificates in the same profile:
+
+| time of stored values and moves / time of certificates | 7233, first second | 7085 | 7371 | 7306 | `highway` 7307 | `world` |
+| --- | --- | --- | --- | --- | --- | --- |
+| never kept | 7.5 | 8.3 | 1.54 | 2.16 | 1.77 | 0.54 |
+| by the sum, with a block's cost at 10 factors | 4.2 to 4.7 | 3.5 | 1.29 | 2.05 | 1.88 | 0.66 |
+| at 6 factors | 3.4 | 3.2 | 1.30 | 2.05 | 1.96 | 0.59 |
+
+The cost is now 7. The first figure of 7085 is from the version before any of this. The ratio understates a gain, since kept products also shorten the certificates' lists.
+Roads gain nothing, and may lose a few percent. Clearing a `BitSet` bit by bit, which scans its words each time, had been 7% of `highway` in the first version.
+
+## Distant members
+
+In `world` at the full load, a fifth of the zones' time went to one search per pickup for distant members, and about a tenth to their watches, on one thread. A truck with kept products now keeps a search's result
+if that has at most 48 rivals, for a disc 2% larger than needed. In the engine benchmark at scale 0.05 the searches vanished and the serial flush fell from 77 samples to 25, but **the CPU time did not fall**: the lanes cost what the searches had.
+Searches take about 8 µs in the larger zones of the full load, and queries at one gate share a lane, so it may gain there. That was not measured.
+Reading the trucks' objects in stages, so that the misses overlap, gained nothing (`kept-products/prefetcher.patch`). Flat arrays per truck, or the kept searches without lanes, are the next things to try.
+
+## The port
+
+Kept products do not replace the dense evaluator. With 100 pickups among the 50,000 clouds of `overlap`, they took 1.47 + 1.00 cores against its 0.59 + 0.05. On the smaller overlaps of seeds 9008 and 7385 they were 31% and 12% cheaper, but the rule for delegation was left as it is.
+
+With 4,000 pickups and ticks of 500 ms, the dense evaluator takes 4.6 + 1.2 cores. Exact factors are a third of that, ring screens a sixth, and ranking rivals a sixth. I found no change that would gain over a fifth (estimated):
+16-bit bounds for non-members about 13%, and screens without square roots about 4%. Neither was built.

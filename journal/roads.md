@@ -118,4 +118,5 @@ So no constant helps. These draws need state per pair, which replaces one factor
 ## A false alarm of the simulation
 
 `EvaluatorSimulation.runDenseSeeds(181, 182)`, outside the seeds of the tests, reports the removal of a truck that is no member, before these changes too. The truck has a probability of 9.995e-7 at a
-threshold of 1e-6. So it is tracked, and a zone sends its changes as removals by design. The simulated client should accept those.
+threshold of 1e-6. So it is tracked, and a zone sends its changes as removals by design. The simulated client now accepts a removal if the oracle puts the truck within the tolerance below the threshold, before or after the change.
+Seed 3415 with windows had the same cause. The engine was right in both.

@@ -28,6 +28,7 @@ class SimulationTest {
     @Test
     void theRemovalOfATruckWithinTheToleranceBelowTheThresholdIsAccepted() {
         assertThat(EvaluatorSimulation.runDenseSeeds(181, 182)).isPositive();
+        assertThat(EvaluatorSimulation.runWindowSeeds(3_415, 3_416)).isPositive();
     }
 
     @Test
