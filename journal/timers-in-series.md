@@ -56,3 +56,10 @@ A C program on 4 vCPUs ran 7 threads that compute for 30 ms at a time, beside 8 
 | nice 10, `SCHED_BATCH` | slices of 0.5 ms | 0.23 | 2.7 |
 
 A node now gives slices of 20 ms to zones and the compiler, and of 0.5 ms to all other threads. Unlike a lower priority, that leaves the zones their share of a saturated machine.
+
+**The gain for the end-to-end delay is not shown.** One node and the driver ran `anticorrelated` at scale 0.2 on 4 vCPUs of a busy machine, and the slices alternated every 10 s. Over ten intervals each, the median p99 of
+acknowledgements was 76 ms with them and 89 without, and that of the end-to-end delay 238 and 234. They were not compared at the full load.
+
+## Not measured
+
+The gain of 16 partitions over 40. In the profile with one evaluator, all threads whose work could shrink with the count (Raft, its log, proposals, partitions' engines and the peer network) took 1.9 of 12.5 cores. Most of that is per update.
