@@ -12,3 +12,5 @@
 **Open.** Cold code makes updates several times as costly, so [the first backlog](mass-changes.md) is still late.
 
 **Tests.** `AdmissionFreshnessTest.smallLossOfCapacityAtTheStartOfALoadStaysFresh`. `tenfoldCostPerUpdateStaysFresh` is expected to fail.
+
+**Later.** [The first seconds of a load](../cold-start.md) found that the growth of the heap was another cause.
