@@ -73,8 +73,12 @@ The limit of 1.5 cores was per zone, so the 20 nearby zones of the US could admi
 A full zone also refused, and so ended, any query whose estimate rose at a move. Moves now have twice the limits.
 
 **"No other query suffers" does not hold yet.** One client subscribed 3,000 block lists in 15 s beside `private-filters` at scale 0.03, on three nodes and four vCPUs of a busy machine.
-376 were refused, but the others' p99 rose from 222 ms to 3.2 s for 20 s, and then returned to 236 ms. Each node had counted the whole machine's cores, which is fixed.
-The limit also covers only the steady cost: nothing paces the openings and their estimates, and the queries of one client can take all of it. The full load was not tried.
+While each node counted the whole machine's cores, 376 were refused, and the others' p99 rose from 222 ms to 3.2 s, with a maximum of 10 s.
+With the node's share, 2,494 were refused, and that p99 rose from about 210 ms to 1.0 s, with a maximum of 1.9 s. Both times it returned after 20 s, when the subscriptions had ended.
+The limit covers only the steady cost: nothing paces the openings and their estimates. One client can also take all of it, so 17 of the driver's own subscriptions or moves were refused.
+The full load was not tried.
+
+A fault run of `dispatch` with both variants, at scale 0.008 with a kill, a pause and a partition, had no violation in 504 answers, 2,090 hold calls and 7,352 handoffs.
 
 ## Open
 

@@ -48,6 +48,15 @@ Other fleets, at scale 0.25 with 8 zones, as zone plus move cores without and wi
 `anticorrelated` 1.01 and 1.21, `resurface` 1.00 and 1.08, `hotspot` 1.12 and 1.12, `depot` 0.79 and 0.96, `metro` 0.97 and 1.05.
 With a limit of 1,000 on all queries, `anticorrelated` takes 5.2, because each changed window is passed over several times.
 
+Two later changes, by the profiles of one full-load run of `dispatch` before and one after:
+
+| change | cores before | after | kept |
+| --- | --- | --- | --- |
+| Insert new members into the sorted prefix, instead of a merge sort of all | 0.29 | 0.05 | yes |
+| Reject pairs from columns, instead of from one object per truck (in 6f63b820) | 0.50 | 0.49 | no, so cache misses were not the cost |
+
+The engine benchmark has no holds, and showed no difference for both together: 0.37, 0.44 and 0.37 cores against 0.38, 0.41 and 0.36 at scale 0.125.
+
 ## Design
 
 - **Counting.** Every source of a change already knows the old value: the tracker, the stored values and the dense evaluator. For windows they log the end of
@@ -84,7 +93,7 @@ Without updates, a one-shot over HTTP took 11 ms at the median for a window of 2
 
 ## Open
 
-- Listings and cuts, not members, are most of the 7.6 KB/s. With 40 partitions the cuts alone would take about 9 KB/s, so the target of 10 KB/s needs cuts as differences.
+- [Compact frames](compact-frames.md) has the figures of `dispatch` at the full load.
 - All windows in the order of price share their first trucks, so holds that use up the slack make them refill in the same tick, at over 1 ms each. The benchmark has no holds.
   If `dispatch` shows this, double a window's slack at each refill.
 - A window that resumes in a new evaluator needs a scan, which other queries do not. The warm-up at start runs no windows.
