@@ -113,6 +113,7 @@ final class PartTable {
         for (int index = 0; index < prefetchedParts.size(); index++) {
             prefetchedParts.set(index, getFirstPart(owners.changedOwners.getInt(position + index)));
         }
+        owners.trucks.current.prefetch(prefetcher, owners.changedOwners, position, ZoneTrucks.TRUCK_PREFETCH_BYTES);
         prefetcher.prefetchRows(nextParts.elements(), 1, prefetchedParts, 0);
         fleet.getTrucks().prefetchRows(prefetcher, prefetchedParts, 0);
     }

@@ -179,6 +179,7 @@ final class TruckOwners {
         IntArrayList unassignedSlots = new IntArrayList();
         for (int position = 0; position < trucks.changedSlots.size(); position++) {
             if (position % Prefetcher.GROUP_SIZE == 0) {
+                prefetchTrucks(prefetcher, trucks.changedSlots, position);
                 prefetchEntries(trucks.changedSlots, position, true);
             }
             int slot = trucks.changedSlots.getInt(position);
@@ -189,6 +190,7 @@ final class TruckOwners {
         }
         for (int position = 0; position < unassignedSlots.size(); position++) {
             if (position % Prefetcher.GROUP_SIZE == 0) {
+                prefetcher.prefetchRows(hashes, 2, unassignedSlots, position);
                 prefetchEntries(unassignedSlots, position, false);
             }
             assignOwner(unassignedSlots.getInt(position));
@@ -232,7 +234,6 @@ final class TruckOwners {
 
     /** Reads the entries of {@code ownersByHash} for a group of {@code slots} in a loop that is short enough for their cache misses to overlap. */
     private void prefetchEntries(IntArrayList slots, int position, boolean isPublished) {
-        prefetcher.prefetchRows(hashes, 2, slots, position);
         int sum = 0;
         for (int index = position; index < Math.min(slots.size(), position + Prefetcher.GROUP_SIZE); index++) {
             sum += ownersByHash.get(getHash(slots.getInt(index), isPublished));

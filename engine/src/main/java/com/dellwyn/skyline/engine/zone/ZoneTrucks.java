@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +23,15 @@ final class ZoneTrucks {
 
     private final BitSet isChanged = new BitSet();
 
+    /** Of the changed slots, those whose last truck is not an equal of the published one. */
+    private final BitSet differs = new BitSet();
+
     /** Of the changed slots, those that held a truck. */
     private Int2ObjectOpenHashMap<byte[]> publishedTrucks = new Int2ObjectOpenHashMap<>();
 
     /** Returns whether the truck in {@code slot} differs from the published one. */
     boolean isChanged(int slot) {
-        return isChanged.get(slot) && !current.holdsEqual(slot, publishedTrucks.get(slot));
+        return differs.get(slot);
     }
 
     boolean contains(int slot, boolean isPublished) {
@@ -53,11 +57,13 @@ final class ZoneTrucks {
             }
         }
         current.put(slot, truck);
+        differs.set(slot, !Arrays.equals(truck, publishedTrucks.get(slot)));
     }
 
     /** Makes the current trucks the published ones. */
     void publishTrucks() {
         isChanged.clear();
+        differs.clear();
         changedSlots.clear();
         changedSlots.trim(MAX_RETAINED_COUNT);
         // A new map is young like its values, so the collector need not track its references.
