@@ -91,16 +91,23 @@ final class AnswerHistory {
 
     /**
      * Returns an attached query with the history that follows {@code held}, or null if there is none. It is {@code shadow}, or
-     * a detached query that is still open, or else a new one.
+     * a detached query that is still open, or else a new one. {@code spec} is what the client asks for now.
      */
     @Nullable
-    Resumption resumeQuery(ResumePoint held, @Nullable ServedQuery shadow) {
+    Resumption resumeQuery(ResumePoint held, QuerySpec spec, @Nullable ServedQuery shadow) {
         LoggedCut cut = findCut(new LongArrayList(held.getCutList()));
-        ServedQuery source = cut == null ? null : findSource(held, cut, shadow);
-        if (cut == null || source == null) {
+        if (cut == null) {
             return null;
         }
-        ByteString changes = log.readChanges(source.buffer.lastAddress, cut.endAddress(), MAX_RESUMED_BYTES);
+        ServedQuery unmoved = findSource(held, cut, shadow);
+        ServedQuery source = unmoved == null ? findMovedSource(held, cut, spec) : unmoved;
+        if (source == null) {
+            return null;
+        }
+        long firstAddress =
+                unmoved == null ? Objects.requireNonNull(source.origin).firstAddress() : source.buffer.moveEndAddress;
+        ByteString changes =
+                log.readChanges(source.buffer.lastAddress, Math.max(firstAddress, cut.endAddress()), MAX_RESUMED_BYTES);
         if (changes == null) {
             return null;
         }
@@ -117,6 +124,7 @@ final class AnswerHistory {
         if (served.buffer.digests == null) {
             served.firstCutNumber = source.firstCutNumber;
             served.buffer.lastAddress = source.buffer.lastAddress;
+            served.buffer.moveEndAddress = source.buffer.moveEndAddress;
         } else {
             // Its scan may select other trucks than the source has, so the source's history is not its own.
             served.buffer.digests.current = Objects.requireNonNull(source.buffer.digests).current;
@@ -127,9 +135,9 @@ final class AnswerHistory {
     /** Begins the history of another spec for an attached query. */
     void moveQuery(ServedQuery served, QuerySpec spec) {
         attached.remove(served.spec, served);
+        served.origin = new ServedQuery.Origin(served.spec, served.firstCutNumber, served.buffer.moveEndAddress);
         served.spec = spec;
         served.firstCutNumber = cuts.getLast().number();
-        served.buffer.lastAddress = DeltaLog.NO_RECORD;
         if (served.buffer.digests != null) {
             served.buffer.digests.lastAddress = DeltaLog.NO_RECORD;
         }
@@ -194,6 +202,22 @@ final class AnswerHistory {
                 .filter(cut -> cut.sequences().equals(sequences))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Finds a query that has moved from {@code held} to {@code spec}. A failing gateway can forward a move and lose its answer. */
+    private @Nullable ServedQuery findMovedSource(ResumePoint held, LoggedCut cut, QuerySpec spec) {
+        for (ServedQuery served : Iterables.concat(detached.get(spec), attached.get(spec))) {
+            ServedQuery.Origin origin = served.origin;
+            if (origin != null
+                    && served.buffer.isMoveLogged
+                    && origin.spec().equals(held.getSpec())
+                    && origin.firstCutNumber() <= cut.number()
+                    && cut.number() <= served.firstCutNumber
+                    && held.getLaterChanges().isEmpty()) {
+                return served;
+            }
+        }
+        return null;
     }
 
     /** An attached query also serves: its gateway may not have noticed yet that the client is gone. */

@@ -24,10 +24,19 @@ final class DeltaBuffer implements AnswerSink {
     /** A delta with details can have megabytes. In one array it would be copied at each growth, and bypass the young generation. */
     private static final int MAX_BUFFERED_BYTES = 96 << 10;
 
+    /** Larger moves would displace the log's cuts. */
+    private static final int MAX_LOGGED_MOVE_BYTES = 32 << 10;
+
     private static final ThreadLocal<PackedChanges> THREAD_BUFFERS = ThreadLocal.withInitial(PackedChanges::new);
 
     /** The query's last record in the log. */
     long lastAddress = DeltaLog.NO_RECORD;
+
+    /** The records from this address on follow the last move. */
+    long moveEndAddress;
+
+    /** Whether the delta of the last move is in the log, where it leads on from the records of the previous parameters. */
+    boolean isMoveLogged;
 
     /** Null unless the query has a window. */
     final @Nullable WindowDigests digests;
@@ -50,6 +59,7 @@ final class DeltaBuffer implements AnswerSink {
     /** Whether the next delta answers an opening or a move, and so is no change of the answer for its parameters. */
     private boolean isCommandPending = true;
 
+    private boolean isMovePending;
     private boolean isDeltaStarted;
 
     /** The changes of the current delta that precede those in the thread's buffer. */
@@ -110,6 +120,8 @@ final class DeltaBuffer implements AnswerSink {
         parameters = newParameters;
         includesDetails = newParameters.includesDetails();
         revision = newRevision;
+        isMovePending = true;
+        isMoveLogged = false;
         isCommandPending = true;
     }
 
@@ -122,6 +134,9 @@ final class DeltaBuffer implements AnswerSink {
         chargedBytes = 0;
         if (!isCommandPending && !hasDroppedDelta() && !(changes.isEmpty() && blocks.isEmpty())) {
             lastAddress = log.appendDelta(lastAddress, changes, blocks);
+        }
+        if (isMovePending) {
+            logMove(SharedBlock.concatenateChanges(changes, blocks));
         }
         if (output != null && !hasDroppedDelta()) {
             sendDelta(output, changes);
@@ -186,6 +201,14 @@ final class DeltaBuffer implements AnswerSink {
             blocks = new ArrayList<>();
         }
         blocks.add(block);
+    }
+
+    private void logMove(ByteString changes) {
+        isMovePending = false;
+        isMoveLogged =
+                output != null && digests == null && !hasDroppedDelta() && changes.size() <= MAX_LOGGED_MOVE_BYTES;
+        lastAddress = isMoveLogged ? log.appendDelta(lastAddress, changes, List.of()) : DeltaLog.NO_RECORD;
+        moveEndAddress = isMoveLogged ? lastAddress + 1 : 0;
     }
 
     private void chargeDelta(ByteString changes) {

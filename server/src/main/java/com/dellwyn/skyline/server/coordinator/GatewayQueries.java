@@ -219,7 +219,8 @@ final class GatewayQueries {
 
     private ServedQuery addOpening(OpenQuery command, OpeningGroup group) {
         ServedQuery shadow = shadows.remove(command.getQueryKey());
-        AnswerHistory.Resumption resumption = command.hasHeld() ? history.resumeQuery(command.getHeld(), shadow) : null;
+        AnswerHistory.Resumption resumption =
+                command.hasHeld() ? history.resumeQuery(command.getHeld(), command.getSpec(), shadow) : null;
         if (shadow != null && (resumption == null || resumption.served() != shadow)) {
             budget.releaseQuery(shadow);
             history.closeQuery(shadow);

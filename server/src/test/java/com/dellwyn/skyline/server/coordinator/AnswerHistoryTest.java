@@ -17,6 +17,7 @@ import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ResumePoint;
 import com.dellwyn.skyline.server.proto.WindowSpec;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,6 +66,7 @@ final class AnswerHistoryTest {
     @Test
     void leadsFromAnyHeldAnswerToTheLatestOrDeclines() {
         AtomicInteger resumedCount = new AtomicInteger();
+        AtomicInteger movedCount = new AtomicInteger();
         Fuzz.runSeeds(20, random -> {
             createHistory();
             List<ServedQuery> attached = new ArrayList<>();
@@ -84,7 +86,14 @@ final class AnswerHistoryTest {
                     }
                 } else if (action < 8) {
                     ServedQuery moved = attached.get(random.nextInt(attached.size()));
-                    history.moveQuery(moved, spec);
+                    QuerySpec origin = moved.spec;
+                    moveQuery(moved, spec);
+                    IntStream.range(0, random.nextInt(3)).forEach(_ -> publishCut(1));
+                    ServedQuery resumed = tryResume(origin, spec, sequence - random.nextInt(6));
+                    if (resumed != null) {
+                        attached.add(resumed);
+                        movedCount.addAndGet(resumed.spec.equals(origin) ? 0 : 1);
+                    }
                 } else if (action < 9) {
                     history.detachQuery(attached.remove(random.nextInt(attached.size())));
                 } else {
@@ -94,6 +103,7 @@ final class AnswerHistoryTest {
             }
         });
         assertThat(resumedCount).hasValueGreaterThan(200);
+        assertThat(movedCount).as("resumptions through a move").hasValueGreaterThan(30);
     }
 
     @Test
@@ -146,6 +156,7 @@ final class AnswerHistoryTest {
                                 .addCut(cut)
                                 .setWindowDigest(digest)
                                 .build(),
+                        spec,
                         null);
                 assertThat(resumption != null)
                         .as("digest %d at cut %d", digest, cut)
@@ -165,7 +176,7 @@ final class AnswerHistoryTest {
         openQuery(spec);
         for (int scannedDigest = 0; scannedDigest < 2; scannedDigest++) {
             AnswerHistory.Resumption resumption = history.resumeQuery(
-                    ResumePoint.newBuilder().setSpec(spec).addCut(0).build(), null);
+                    ResumePoint.newBuilder().setSpec(spec).addCut(0).build(), spec, null);
             FrameBuilder frame = new FrameBuilder();
             DeltaBuffer buffer = resumption.served().buffer;
             buffer.attachOutput(frame, OpenQuery.getDefaultInstance(), resumption.missedChanges());
@@ -205,17 +216,38 @@ final class AnswerHistoryTest {
         return served;
     }
 
-    /** Checks the changes of a resumption against the model. */
+    private void moveQuery(ServedQuery served, QuerySpec spec) {
+        QuerySpec origin = served.spec;
+        served.buffer.attachOutput(new FrameBuilder(), OpenQuery.getDefaultInstance(), ByteString.EMPTY);
+        history.moveQuery(served, spec);
+        served.buffer.startMove(GatewayQueries.toParameters(spec), 1);
+        for (int index = 0; index < TRUCK_COUNT; index++) {
+            if (isMember(spec, sequence, index) && !isMember(origin, sequence, index)) {
+                served.buffer.onUpsert(TRUCKS.get(index), 1);
+            } else if (!isMember(spec, sequence, index) && isMember(origin, sequence, index)) {
+                served.buffer.onRemoval(TRUCKS.get(index));
+            }
+        }
+        served.buffer.onChangesComplete();
+        served.buffer.detachOutput();
+    }
+
     private ServedQuery tryResume(QuerySpec spec, long heldSequence) {
+        return tryResume(spec, spec, heldSequence);
+    }
+
+    /** Checks the changes of a resumption against the model. */
+    private ServedQuery tryResume(QuerySpec heldSpec, QuerySpec spec, long heldSequence) {
         AnswerHistory.Resumption resumption = history.resumeQuery(
-                ResumePoint.newBuilder().setSpec(spec).addCut(heldSequence).build(), null);
+                ResumePoint.newBuilder().setSpec(heldSpec).addCut(heldSequence).build(), spec, null);
         if (resumption == null) {
             return null;
         }
-        Set<String> members = computeAnswer(spec, heldSequence);
+        Set<String> members = computeAnswer(heldSpec, heldSequence);
         PackedChanges.decodeMembers(
                 resumption.missedChanges(), members::remove, member -> members.add(member.getTruckId()));
-        assertThat(members.equals(computeAnswer(spec, sequence))).isTrue();
+        assertThat(members.equals(computeAnswer(resumption.served().spec, sequence)))
+                .isTrue();
         return startEvaluating(resumption.served());
     }
 

@@ -99,8 +99,10 @@ final class WatchClient {
     }
 
     void moveRandomQuery() {
-        WatchCommand move =
-                simulation.drawElement(List.copyOf(queries.values())).createMove();
+        sendMove(simulation.drawElement(List.copyOf(queries.values())).createMove());
+    }
+
+    void sendMove(WatchCommand move) {
         if (connection != null) {
             connection.call.sendMessage(move);
         }

@@ -29,6 +29,9 @@ final class WatchedQuery implements PackedChanges.Visitor {
     final History.QueryTrace trace;
     final List<Reset> resets = new ArrayList<>();
 
+    /** Includes the first answer, and the resets that answer a move. */
+    int wholeAnswerCount;
+
     private final ClientHost clients;
 
     /** The query of each revision, counted across streams. */
@@ -47,6 +50,10 @@ final class WatchedQuery implements PackedChanges.Visitor {
         trace = new History.QueryTrace(name, true, cut, new ArrayList<>(), new ArrayList<>());
         revisions.add(clients.generator.drawQuery().toBuilder().setQueryId(name).build());
         clients.history.queries.add(trace);
+    }
+
+    boolean hasWindow() {
+        return revisions.getLast().hasLimit();
     }
 
     boolean isFreshAt(long[] minCut) {
@@ -88,11 +95,20 @@ final class WatchedQuery implements PackedChanges.Visitor {
                 .build();
     }
 
+    /** Changes only the threshold, so that the query stays in its zone. */
+    WatchCommand createThresholdMove(double threshold) {
+        revisions.add(revisions.getLast().toBuilder().setThreshold(threshold).build());
+        return WatchCommand.newBuilder()
+                .setMove(Move.newBuilder().setQueryId(trace.name()).setThreshold(threshold))
+                .build();
+    }
+
     void applyAnswer(PackedAnswer answer, long[] frameCut, boolean isStale, int gatewayId) {
         long nowNs = clients.simulation.getTimeNs();
         int revision = revisionOffset + answer.getRevision();
         if (answer.getReset()) {
             members.clear();
+            wholeAnswerCount++;
             if (revision == answeredRevision) {
                 clients.simulation.log(
                         "%s is reset on gateway %d from cut %s to %s",
