@@ -27,7 +27,7 @@ final class FailoverTargetTest {
     @ParameterizedTest
     @EnumSource(names = {"SLOW_NODE", "SITE_LOSS", "PARTITION", "ONE_WAY_PARTITION", "LINK_LOSS"})
     void faultThatClosesNoConnectionMeetsItsTarget(FaultKind kind) {
-        assertTargetIsMet(kind, 2);
+        assertTargetIsMet(kind, 3);
     }
 
     /** Prints the impact of the faults that the arguments name, for the seeds of {@code simulation.firstSeed} and {@code simulation.seedCount}. */
@@ -51,9 +51,11 @@ final class FailoverTargetTest {
 
     private static void assertTargetIsMet(FaultKind kind, int seedCount) {
         FaultTarget target = kind.findTarget().orElseThrow();
-        for (long seed = 1; seed <= seedCount; seed++) {
-            assertThat(measureImpact(seed, kind)).as("seed %d", seed).matches(target::isMetBy, target.toString());
-        }
+        LongStream.rangeClosed(1, seedCount)
+                .parallel()
+                .forEach(seed -> assertThat(measureImpact(seed, kind))
+                        .as("seed %d", seed)
+                        .matches(target::isMetBy, target.toString()));
     }
 
     /** A violation in the history is an {@link IllegalStateException} that names the fault and the seed. */
