@@ -64,13 +64,15 @@ So each truck now sums what kept products would save it, or do save it (`SavingE
 | at 6 factors | 3.4 | 3.2 | 1.30 | 2.05 | 1.96 | 0.59 |
 
 The cost is now 7. The first figure of 7085 is from the version before any of this. The ratio understates a gain, since kept products also shorten the certificates' lists.
-Roads gain nothing, and may lose a few percent. Clearing a `BitSet` bit by bit, which scans its words each time, had been 7% of `highway` in the first version.
+A lane for a new pickup then counted as 14 factors, which still cost `highway` with seed 5521 a ratio of 2.04 against 1.87 without kept products. At 35 factors it is 1.91, and 7233 has 2.85 against 7.2.
+So roads gain nothing, and may lose 2%. Clearing a `BitSet` bit by bit, which scans its words each time, had been 7% of `highway` in the first version.
 
 ## Distant members
 
 In `world` at the full load, a fifth of the zones' time went to one search per pickup for distant members, and about a tenth to their watches, on one thread. A truck with kept products now keeps a search's result
 if that has at most 48 rivals, for a disc 2% larger than needed. In the engine benchmark at scale 0.05 the searches vanished and the serial flush fell from 77 samples to 25, but **the CPU time did not fall**: the lanes cost what the searches had.
-Searches take about 8 µs in the larger zones of the full load, and queries at one gate share a lane, so it may gain there. That was not measured.
+Searches take about 8 µs in the larger zones of the full load, and queries at one gate share a lane, so it may gain there. That was not measured. Once longer complete lists had taken over most of these trucks, adopting the rest for their
+wide searches cost `world` 258 µs against 242, so a wide search no longer counts by itself.
 Reading the trucks' objects in stages, so that the misses overlap, gained nothing (`kept-products/prefetcher.patch`). Flat arrays per truck, or the kept searches without lanes, are the next things to try.
 
 ## The port

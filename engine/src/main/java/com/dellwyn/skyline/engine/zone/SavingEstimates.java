@@ -9,21 +9,16 @@ package com.dellwyn.skyline.engine.zone;
 record SavingEstimates(int blockCost) {
     private static final int SEARCH_COST = 20;
 
-    /** A search across countries, which takes three times as long. Kept products spare it even a single pickup. */
-    private static final int WIDE_SEARCH_COST = 3 * SEARCH_COST;
-
     /** The work of proofs from scratch. Mutable. */
     static final class ProofWork {
         int blockCount;
         int factorCount;
         int searchCount;
-        int wideSearchCount;
 
         void clear() {
             blockCount = 0;
             factorCount = 0;
             searchCount = 0;
-            wideSearchCount = 0;
         }
     }
 
@@ -37,7 +32,7 @@ record SavingEstimates(int blockCost) {
 
     /** For the proof of a new pickup. A long one predicts savings, since it has many rivals that can change. */
     int estimateForPickup(ProofWork work) {
-        return Math.max(-getLaneCost(), work.factorCount + WIDE_SEARCH_COST * work.wideSearchCount - 5 * blockCost);
+        return Math.max(-getLaneCost(), work.factorCount - 6 * blockCost);
     }
 
     /** For a kept block in which rivals have changed. A proof has twice its lanes, and is needed about as often. */
@@ -51,7 +46,7 @@ record SavingEstimates(int blockCost) {
 
     /** Returns how much more a lane for a new pickup costs than its proof. */
     int getLaneCost() {
-        return 2 * blockCost;
+        return 5 * blockCost;
     }
 
     /** Returns the sum of savings at which a truck is adopted. */
