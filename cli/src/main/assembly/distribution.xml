@@ -52,7 +52,7 @@
       <includes>
         <include>journal/**</include>
         <include>api/src/main/proto/**</include>
-        <include>api/src/main/java/com/dellwyn/skyline/api/PackedChanges.java</include>
+        <include>api/src/main/java/com/dellwyn/skyline/api/Packed*.java</include>
       </includes>
     </fileSet>
     <!-- Not a dependencySet: that resolves versions anew, and can differ from the class path in the manifest. -->
