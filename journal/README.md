@@ -91,6 +91,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 
 - [Twins and shadows](twins-and-shadows.md)
 - [Epochs, and streams from every replica](epochs.md)
+- [Failover under load](failover-under-load.md)
 - [Gray leaders](gray-leaders.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Fresh answers after a kill](failover.md)

@@ -6,7 +6,7 @@ Nodes refused any peer whose protocol or formats differed, and every release had
 
 ## Decisions
 
-They were made by reasoning. 0.7.0 supports one version, so the test has a next version that differs only in its number.
+They were made by reasoning. 0.7.0 supports one version, so the tests have a next version of their own.
 
 | question | choice | rejected |
 | --- | --- | --- |
@@ -25,7 +25,15 @@ Three nodes and the driver shared 4 vCPUs of a busy Xeon, at 2a9ebdb0. The run h
 The end-to-end p99 was 332 ms, no update failed, no query was reset, and 1,744 answers were right. The maximum was 1,375 ms, in the first 5 s, and 543 ms afterwards. This is 0.5% of the full load.
 An earlier run, during which another one had priority on all CPUs, was up to 18 s late and reset queries, and its load ended before the finalizing.
 
-## What the tests do not show
+## A next version that differs
 
-No message or row differs between 7 and the test's 8. They show that the new build writes only 7 until it is finalized, because the old build stops at an 8, and that the old one is refused afterwards.
+At first no message or row differed between 7 and the test's 8. `bench/upgrade/create-next-build` now also changes the encoding of log entries, at which the old build stops, and moves
+the changes of candidate batches to a field that it ignores, which would give wrong answers. The script fails if the code that it edits has changed.
+
+    bench/upgrade/run 14100 --workload anticorrelated --scale 0.002 --seed 361005 --warmup 5 --duration 420
+
+At aafb13b9, no node used a new form before the finalizing, and all three used both afterwards. They restarted on those logs, and the old build was refused. No update failed, and 3,483 answers were right.
+**The run says nothing about delays:** it shared its 4 vCPUs with a compiler and tests, was up to 29 s late, and had 41 resets.
+
+Snapshots and control's state do not differ, and the simulation's next version still differs only in its number.
 The first release that changes a message must follow [the rules](../docs/dev/versions.md), and test against the real 0.7.0.

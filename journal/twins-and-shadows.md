@@ -96,9 +96,8 @@ This was tested with a fake fleet, and not on a saturated network.
 
 ## Open
 
-- A client that loses its gateway just as its zone moves is reset, because its token names an evaluator outside the route. Opening there would need a promise that the node loads nothing for it.
+[Failover under load](failover-under-load.md) changes the rules for isolated gateways and overloaded evaluators.
+
 - With one evaluator, 1 of 20 seeds of a node's restart reset one query. The cause is not known.
-- The engine can still restore a zone from a log (`ZoneTable`, `Zone.applyTable`), which only the warm-up and the engine's simulation and benchmark use. Without that path, `PlantedFaultTest` no longer finds
-  the forgotten change of reference within its 400 seeds, so the simulation must move references more often first.
 - A shadow with details encodes each changed member, although it could log the record and encode at the promotion.
 - The rules for lag do not scale with the long ticks of one-core machines, where 800 ms are four epochs.
