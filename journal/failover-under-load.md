@@ -82,8 +82,7 @@ Another at scale 0.008 (seed 361009) had a warm-up of only 12 s. Its first two f
 
 | fault | seeds that miss |
 | --- | --- |
-| `partition`, `one-way-partition` | 0 |
-| `site-loss`, of which 100 ran | 0 |
+| `partition`, `one-way-partition`, `site-loss` | 0 |
 | `link-loss` | 1: seed 35, 2,045 ms. With six nodes, the two ends of the link probably each need a leader on the other, and no leadership moves. Their clients leave when the confirmations expire. |
 | `slow-node` | 1: seed 52, 2,341 ms. After 12 s, two leaderships are transferred to the node that is still slow, and it is outvoted again. |
 
