@@ -36,7 +36,7 @@ Each row adds to those above it. A pair is of simultaneous runs on different vCP
 
 ## Result
 
-Before (`e7616963`) and after (`04d07899`), which also has the [kept products](kept-products.md). The pinned pairs shared one vCPU, so both versions had the same neighbours, and they are the better figures.
+Before (`e7616963`) and after (`04d07899` without `6a410d04`), which also has the first version of the [kept products](kept-products.md). The pinned pairs shared one vCPU, so both versions had the same neighbours, and they are the better figures.
 The others are three pairs on any of four vCPUs, shortly before that commit. Each run verified its answers.
 
 | workload | pinned pairs | before, unpinned | after, unpinned |
@@ -47,7 +47,7 @@ The others are three pairs on any of four vCPUs, shortly before that commit. Eac
 | `highway` | | 94.5, 98.3, 106.9 | 101.4, 102.8, 115.6 |
 
 `metro` and `highway` have mostly partial certificates, whose builds and proofs did not change. **The moves of `highway` rose from 20 to 35 µs,** and with seed 5521 from 67 to 190. That came with the kept products, which took
-62% of the latter. The cost table with seed 5521 verified 6 answers in each of 15 rows.
+62% of the latter. Since `6a410d04` keeps them only where they save time, single runs took 29 µs (on a slower vCPU) and 79 µs, and the evaluation of seed 5521 took 351 against 359 before. The cost table with seed 5521 verified 6 answers in each of 15 rows.
 
 The profile is flat afterwards: no method has over 4%. On `realtime`, descents take about 25%, builds 14%, exact products 12%, finding and editing certificates 25%, and sending and regrouping 8%.
 

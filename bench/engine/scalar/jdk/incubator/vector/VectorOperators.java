@@ -16,13 +16,13 @@ public final class VectorOperators {
     public static final Binary ASHR = (left, right) -> left >> right;
     public static final Binary LSHL = (left, right) -> left << right;
     public static final Binary LSHR = (left, right) -> left >>> right;
-    public static final Binary XOR = (left, right) -> left ^ right;
 
-    public record Associative() {}
+    public interface Associative extends Binary {}
 
-    public static final Associative ADD = new Associative();
-    public static final Associative MAX = new Associative();
-    public static final Associative MIN = new Associative();
+    public static final Associative XOR = (left, right) -> left ^ right;
+    public static final Associative ADD = Integer::sum;
+    public static final Associative MAX = Math::max;
+    public static final Associative MIN = Math::min;
 
     public record Conversion<E, F>() {}
 
