@@ -7,6 +7,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 
 - [Where the time goes](where-the-time-goes.md)
 - [Where the time goes after the redesign](where-the-time-goes-after-the-redesign.md)
+- [Where the time goes after the speed work](where-the-time-goes-after-the-speed-work.md)
 - [The cost of the first changes of 0.7.0](cost-of-the-first-changes-of-0.7.0.md)
 - [The cost of the redesign](cost-of-the-redesign.md)
 - [How the benchmark measures freshness and verifies answers](measuring-method.md)

@@ -45,4 +45,4 @@ At the end, with no update being sent, the partition nodes had a median of 40% i
 3. A one-core node must not warm up engines that it does not run.
 4. Pace a split of many zones by the partition nodes' CPU time, and count the messages of idle streams.
 
-Then repeat this run with the sampler at a longer interval. Rehearse the harness on more than 12 nodes first: with three, no node is outside the gateway pool, so the mistake could not show.
+The first three were changed afterwards, and have run only in the simulation and in unit tests. Repeat this run with the sampler at a longer interval. Rehearse the harness on more than 12 nodes first: with three, no node is outside the gateway pool, so the mistake could not show.
