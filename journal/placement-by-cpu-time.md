@@ -56,7 +56,11 @@ The test of a cold start went from 2.2 times the load for 7 s to twice for 5 s, 
 
 `highway` at scale 1.0 on 32 vCPUs with the other work paused, one run at `42e18977`. Cold code held 19,000 updates/s in the first 5 s. Control waited 8 s for the compiler, and then shed evenly in two steps, to 6, 5 and 5 evaluators.
 The map then stood still for 27 s. The writers' backlog lasted until second 30, so the run **did not hold its load**; the last 10 s had a p99 of 340 to 383 ms on 19 cores.
-Since then, an overload that makes most cuts over 1 s late does not wait for the compiler, and sheds all twins in one step. That has not run at the full load in this comparison.
+Since then, an overload that makes most cuts over 1 s late does not wait for the compiler, and sheds all twins in one step.
+
+**That rule may have made `anticorrelated` worse.** In three later runs of `f0a9906c` on an idle machine, second evaluators were shed at the start, and 9, 2 and 7 of 16 zones still lacked one after 40 s. The p99 was 486, 1,953 and 580 ms.
+A run before these changes, on another instance, had shed none and had 595 ms. The cause is not isolated, and there are two suspects. A cold start of a few seconds now counts as severe, so the reloads fall into the measured window.
+And with both evaluators that load leaves about 23% of the machine idle, barely more than the reserve of 20%, so the last twins may never have room. Try a severe overload that must last 3 s, and a reserve of 12% on a shared machine.
 
 ## The zone count
 
