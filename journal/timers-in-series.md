@@ -63,3 +63,5 @@ acknowledgements was 76 ms with them and 89 without, and that of the end-to-end 
 ## Not measured
 
 The gain of 16 partitions over 40. In the profile with one evaluator, all threads whose work could shrink with the count (Raft, its log, proposals, partitions' engines and the peer network) took 1.9 of 12.5 cores. Most of that is per update.
+
+A possible cost of the long slices is unmeasured too. A worker of a parallel step that is preempted can wait 20 ms behind another zone, and the step waits for it. Compare short slices alone, both, and none at the full load, and delete what gains nothing.
