@@ -81,3 +81,35 @@ Kept products do not replace the dense evaluator. With 100 pickups among the 50,
 
 With 4,000 pickups and ticks of 500 ms, the dense evaluator takes 4.6 + 1.2 cores. Exact factors are a third of that, ring screens a sixth, and ranking rivals a sixth. I found no change that would gain over a fifth (estimated):
 16-bit bounds for non-members about 13%, and screens without square roots about 4%. Neither was built.
+
+## Results
+
+**The sweep's target is still missed.** On the unseen seeds 12001 to 12100, with the final rule, the median was 104 µs. Seven draws cost over 4 times that and the worst 7.9 times, and none timed out. None of 1,000 verified answers was wrong.
+The [previous sweep](roads.md#results), on other seeds, had 9 of 150 and a timeout, and a worst draw of 22 times. So the share is the same, and only the tail may be shorter. Seeds 7240 and 7385, which took 3,600 to 4,400 µs, took about 1,500 with the first rule.
+
+The kinds that remain, from profiles of seeds 9001 to 9060:
+
+| kind | seeds | where the time goes |
+| --- | --- | --- |
+| Updates of strong trucks | 9001, 9054 | 80 to 150 events per update, with their builds |
+| Split clouds, which keep no products | 8001, and probably 9035 | Proofs from scratch, half to three quarters |
+| Wide clouds whose rivals change about as often as their pickups | 9025 | Neither method gains |
+| Small ports | 9008, 9036 | The dense evaluator, and complete certificates |
+
+`bench/engine/run --mode table`, one run each, before and after this work and that on events and tiles. The load average was about 70 and 45 to 80, and rows that neither concerns differ by a third, so this is a ranking and no comparison.
+It precedes the last change of the rule. Each row verified 17 answers.
+
+| row | evaluation + moves, µs per update: before | after | slowest tick, ms of CPU time: before | after |
+| --- | --- | --- | --- | --- |
+| `overlap` | 491 + 157 | 397 + 134 | 133, and 233 for moves | 103, and 145 |
+| `world` | 173 + 51 | **242 + 27** | 43 | 35 |
+| `surge` | 116 + 21 | 117 + 22 | 28 | 31 |
+| `highway` | 118 + 20 | 110 + 21 | 23 | 26 |
+| `dominant-pickups` | 66 + 13 | 47 + 9 | 216 | 137 |
+| `resurface` | 58 + 12 | 47 + 10 | 136 | 127 |
+| `hotspot` | 77 + 20 | 41 + 12 | 12 | 6 |
+| `replay` | 70 + 16 | 38 + 11 | 16 | 9 |
+| `carrier-repricing` | 53 + 15 | 34 + 11 | 49 | 37 |
+| `depot` | 47 + 9 | 33 + 6 | 15 | 10 |
+
+`world` also took 220 + 22 without kept products, so its rise has another cause. No run at the full load was made for this entry.
