@@ -187,3 +187,27 @@ The reviewer is a model that wrote none of these changes. It compared f4cf2960 w
 The checkers and the oracle changed only to accept cuts of different lengths, and to check carriers, tags and filters. The first review wrongly called `AdmissionFreshnessTest` deleted.
 
 **Not read:** the bodies of the deleted classes and of most new ones, the simulation's models of gateways and zones, and the tests of the JavaScript and Python clients.
+
+## The speed work of 0.7.0
+
+The reviewer is a model that wrote none of these changes, except two new cases for the Kafka sink. It compared a12f78ef with a9f2660e by reading, and ran only the connectors' tests.
+
+| change | as strict? |
+| --- | --- |
+| `ClusterBacklogTest`, replaced by `OverloadDetectorTest` | Yes, for the new rules. **Not** for the zones of filters, which now slow no writer. After this review, that holds only for tags and carriers. |
+| `AdmissionFreshnessTest`, `WriteAdmissionTest`, `ZoneAdmissionTest` | Stricter. Two expected failures pass, mixed requests are back, and a zone that lags beside free CPU time is limited. |
+| `EvaluatorPlanningTest`: three cases deleted, and nodes of 12 cores | `LoadPlanningTest` replaces them. After this review it also has a hot zone that keeps both evaluators, and settles for 300 s. |
+| `LoadPlanningTest`, two cases that were new the same day | **No.** A hot zone's cost fell from 18 to 12 times, and a cold start from 2.2 times the load for 7 s to twice for 5 s. [Its author's entry](placement-by-cpu-time.md) names the first as a limit, and the second as intended. |
+| `ZonePlanningTest`, `RolePlanningTest` | They follow the new model, and two cases have more nodes. One now counts only the successors of the hot tile. |
+| The samples of a fault run | **Not** above scale 0.2. At the full load, the oracle checks a fifth as many answers. The test suite's runs are smaller. |
+| `SimulatedQuery` accepts the removal of a non-member | Slightly weaker, as the API allows: only for a truck within the tolerance below the threshold. |
+| `ConnectorsTest`, `PartitionProgressTest` | Yes. A last record with a later timestamp lets the sink commit all others, which is the new rule. |
+| `EvaluatorSimulation` | Yes. For a while, half of its seeds kept products. Those now have seeds of their own. |
+| `PlantedFaultTest` | Yes. The faults follow the code, and there are more. |
+| The tests of restoring a zone's log, and of standbys | Deleted with their code. |
+| `WatchTest`, `WatchClient` | Yes. Compact frames replace `?cut=delta`. This client ignores their details, which `FrameParserTest` and both client libraries check. |
+| The resume tests of the JavaScript and Python clients, and the console's click on the plot | Yes. They choose their gateway, or measure the plot again, and keep their assertions. |
+| `ReplicaPlanningTest`, `FailoverTargetTest`, `CertifiedFleetTest`, `AnswerHistoryTest` | Stricter: more assertions or seeds. |
+| The tests of the ledger, the pool, `PeerHealth` and the heap's trimming | Yes. They follow new names and rules. `DetailBudgetTest` and `SteadyReaderTest` keep their byte counts with other records. |
+
+**Not read:** the bodies of most new test classes, and parts of the differences of `RolePlanningTest` and `HeapTrimmerTest`.
