@@ -76,6 +76,9 @@ Another at scale 0.008 (seed 361009) had a warm-up of only 12 s. Its first two f
 | Writes 2 s late at a restart | Admission limited up to 16 partitions for the starting node's backlog. | Reported to admission's author, and not measured again | |
 | Single resets at every scale | A gateway that can still send forwards a move and loses its answer. The move ended the history of the client's pickup. About 2% of the queries move each second. | The log keeps a move's delta of up to 32 KB. It serves only a client that asks for that move's result, so that nobody learns another's pickup. | `LostMoveResumeTest` fails on 4 of 4 seeds without it. Its cost at the full load is not measured. |
 
+A growth of the partitions showed one more. An evaluator that loads meanwhile has the new, empty partitions in its cuts, and the older one does not. That counted as a lag, and 1.2 s later
+the queries were promoted without a common cut. The lag now covers only the partitions that both have. Until partition 0 links the new ones, a *forced* promotion between two such evaluators still resets.
+
 ## 100 seeds
 
 `FailoverTargetTest` on 0a5dd68e less its last edit, before the logging of moves. The other faults did not get their 100 seeds for lack of time. They passed 24 on e7616963, apart from `restart`, `slow-disk` and `none`, which ran only in the test.

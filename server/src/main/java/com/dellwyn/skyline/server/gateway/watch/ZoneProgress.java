@@ -151,7 +151,8 @@ final class ZoneProgress {
         int missingCount = 0;
         long lagNs = 0;
         for (ReceivedCut received : other.cuts.reversed()) {
-            if (cut.covers(received.cut)) {
+            // An evaluator that has loaded during a growth has longer cuts, although the new partitions are empty.
+            if (cut.covers(received.cut.getPrefix(cut.getPartitionCount()))) {
                 break;
             }
             missingCount++;

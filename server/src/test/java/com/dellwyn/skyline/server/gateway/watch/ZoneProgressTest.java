@@ -69,6 +69,18 @@ class ZoneProgressTest {
         assertThat(second.isLagging()).isTrue();
     }
 
+    @Test
+    void ignoresNewPartitionsThatOnlyOneEvaluatorHasInItsCuts() {
+        for (long sequence = 1; sequence <= 20; sequence++) {
+            long nowNs = TimeUnit.MILLISECONDS.toNanos(sequence * TICK_MS);
+            first.addFrame(ZoneFrame.getDefaultInstance(), new Cut(new long[] {sequence}), nowNs);
+            second.addFrame(ZoneFrame.getDefaultInstance(), new Cut(new long[] {sequence, 2}), nowNs);
+            evaluators.forEach(evaluator -> evaluator.updateLag(evaluators, nowNs));
+
+            assertThat(evaluators).noneMatch(ZoneProgress::isLagging);
+        }
+    }
+
     private void alternateEvaluators() {
         runTicks(TICK_MS, evaluators);
         for (int round = 0; round < 3; round++) {
