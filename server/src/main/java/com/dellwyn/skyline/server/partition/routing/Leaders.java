@@ -130,6 +130,14 @@ public final class Leaders {
         reportDelay(partition);
     }
 
+    /** Reports that {@code nodeId} has answered as the leader. No poll may follow, so the outage would otherwise seem to last. */
+    synchronized void reportSuccess(int partition, int nodeId) {
+        Leadership leadership = getLeadership(partition);
+        if (leadership.nodeId == nodeId) {
+            leadership.isSuspected = false;
+        }
+    }
+
     /** Polls the replicas of {@code partition}, except those that were just polled. */
     void reportDelay(int partition) {
         List<Integer> nodeIds = new ArrayList<>();
@@ -171,6 +179,7 @@ public final class Leaders {
                     scaleTimeout(CALL_TIMEOUT, partition).minusNanos(runtime.getMonotonicNs() - startNanos));
             Optional<T> response = attemptCall(partition, nodeId, timeout, call);
             if (response.isPresent()) {
+                reportSuccess(partition, nodeId);
                 return new Answer<>(nodeId, response.get());
             }
             if (getLeader(partition) == nodeId) {

@@ -129,6 +129,8 @@ public final class SequenceConfirmer {
                         askedNodeIds.remove(partition, reply.nodeId());
                         leaders.reportFailure(partition, reply.nodeId());
                         hasFailure = true;
+                    } else if (reply.sequences().getOrDefault(partition, UNCONFIRMED) != UNCONFIRMED) {
+                        leaders.reportSuccess(partition, reply.nodeId());
                     }
                 }
             }
