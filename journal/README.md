@@ -10,6 +10,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Where the time goes after the speed work](where-the-time-goes-after-the-speed-work.md)
 - [The cost of the first changes of 0.7.0](cost-of-the-first-changes-of-0.7.0.md)
 - [The cost of the redesign](cost-of-the-redesign.md)
+- [The cost of the speed work](cost-of-the-speed-work.md)
 - [How the benchmark measures freshness and verifies answers](measuring-method.md)
 - [Measuring a frame's delay end to end](end-to-end-delay.md)
 - [Workloads that are not the engine's best case](workloads.md)
