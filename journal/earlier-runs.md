@@ -2,7 +2,7 @@
 
 These runs are of older commits; [the manual](../docs/performance.md) has the current ones. At that time, one 32-vCPU machine held the full load with a p99 freshness of 232 to 238 ms on `anticorrelated` and `independent`, but on 13 to 14 cores, where
 the goal is 12. `resurface` and failovers missed their targets. Contention on the machine's host can cost seconds, and once cost a hot spot minutes. No sampled answer was wrong.
-[comparisons.md](../docs/comparisons.md) gives the gain of each engine mechanism, and [benchmark.md](../docs/benchmark.md) defines the fields.
+[comparisons.md](../docs/dev/comparisons.md) gives the gain of each engine mechanism, and [benchmark.md](../docs/dev/benchmark.md) defines the fields.
 
 ## Method
 

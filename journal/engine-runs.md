@@ -1,6 +1,6 @@
 # Runs of the engine benchmark
 
-The tables behind [the engine's parameters](comparisons.md) and the ratios in [the manual](../docs/comparisons.md).
+The tables behind [the engine's parameters](comparisons.md) and the ratios in [the manual](../docs/dev/comparisons.md).
 
 ## Method
 

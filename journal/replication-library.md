@@ -9,7 +9,7 @@ groups in one process.
 
 ## Options, measured
 
-`bench/replication/run` has both; docs/replication.md gives the method. The machine was a 32-vCPU AMD EPYC VM that other
+`bench/replication/run` has both; docs/dev/replication.md gives the method. The machine was a 32-vCPU AMD EPYC VM that other
 jobs were also using, so CPU per system call and latency are inflated and noisy. The runs alternated.
 
 | run | load average | cores | commit p50 / p99 / max, ms | failover, worst group |

@@ -14,7 +14,7 @@ lose 10 of 20 acknowledged writes. MicroRaft has no protection either.
 - **Hear from a majority of the others.** With three replicas that is both of them. With five it is unsafe without more
   bookkeeping: the candidate that holds the forgotten vote may be the one that was not heard.
 - **Chosen: hear from every other voter**, then act as if holding the highest term and the best log. One rule covers the
-  first boot, one restart and a power cut. It takes one round trip and no log entry. docs/replication.md has the argument.
+  first boot, one restart and a power cut. It takes one round trip and no log entry. docs/dev/replication.md has the argument.
 
 The price: a node that restarts while another member is down waits, even after a clean shutdown. A marker of a clean
 shutdown would not help, since a restored backup has one too.

@@ -204,7 +204,7 @@ The targets are set for one machine of 32 cores, and the figures are those of th
 | 16 GB for all nodes | no |
 | Move p99 within 100 ms | only on `independent` |
 | First answer p99 within 250 ms, or 500 ms at the port | only on `independent` and `depot` |
-| The worst of 200 draws of the [sweep](../docs/benchmark.md#sweep) costs at most 5 times the median | [no](partial-certificates.md#results) |
+| The worst of 200 draws of the [sweep](../docs/dev/benchmark.md#sweep) costs at most 5 times the median | [no](partial-certificates.md#results) |
 | `resurface`: no refetch when one dominant truck vanishes | not measured by itself; all events of the window caused 55 |
 | `overlap`: twice the trucks cost at most 2.5 times the CPU time | not measured on a cluster |
 | Scale 3 and scale 10 | not measured at these commits |
@@ -240,7 +240,7 @@ Five runs at scale 0.02 injected 59 faults, of which 8 reset over 1% of the quer
 At scale 0.1, every query was fresh 2.6 and 2.8 s after a kill, 3.6 and 4.3 s after a pause, and 7.3 and 9.4 s after the start of a partition.
 At scale 1.0 on six such VMs, [two kills](zone-log.md#scale-10) delayed answers by up to 3.9 and 4.1 s, without the history checker.
 
-The engine's simulation passed seeds 500,000 to 599,999 at commit f1c1550, with assertions on. The server has [its own simulation](../docs/simulation.md).
+The engine's simulation passed seeds 500,000 to 599,999 at commit f1c1550, with assertions on. The server has [its own simulation](../docs/dev/simulation.md).
 
 ## Command line
 

@@ -44,7 +44,7 @@ Each row removes one rule from the code of commit b114e43, less its last changes
 | A promotion is withheld from its subject | 10,000 | 0 | |
 | The last other voter is demoted first | 10,000 | 0 | |
 
-The last two rules stay, because the argument in docs/replication.md needs them. The simulation does not show that they are needed.
+The last two rules stay, because the argument in docs/dev/replication.md needs them. The simulation does not show that they are needed.
 
 ## What it found in the fixed code
 

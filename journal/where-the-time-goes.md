@@ -4,8 +4,8 @@
 acknowledged, and every query was late all the time. The servers used 126 of 408 cores, and half of the cores were idle. It is the
 tail and the coordination, not the amount of work: one coordinator in 20 lacks CPU time, and admission slows all writers for it.
 
-The build is c98f798e, early in 0.7.0, with the engine and the admission of 0.6.0. [Profiling](../docs/profiling.md) has the command that
-prints these tables, and [Benchmark](../docs/benchmark.md#phases) defines the phases. Every figure is of a single run.
+The build is c98f798e, early in 0.7.0, with the engine and the admission of 0.6.0. [Profiling](../docs/dev/profiling.md) has the command that
+prints these tables, and [Benchmark](../docs/dev/benchmark.md#phases) defines the phases. Every figure is of a single run.
 
 ## The question for several machines
 

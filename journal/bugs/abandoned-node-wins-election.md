@@ -21,7 +21,7 @@ Left open by the first fix. On real processes of 0.3.0, two later nodes and one 
 | --- | --- |
 | After 10 s, two abandoned replicas confirmed each other. | Only a voter of the earlier membership confirms. |
 | A restored leader does not count the abandoned replica as a voter, which let it skip the wait for the other restored voters. | A leader whose log precedes the replica's confirms nothing. |
-| With the later nodes in `seeds`, a restored node applied their view, whose version is higher, and accepted their appends. | `Lineage` and `RollbackFence`: see docs/replication.md. A voter's view that shows the group elsewhere also keeps old disks from reviving it. |
+| With the later nodes in `seeds`, a restored node applied their view, whose version is higher, and accepted their appends. | `Lineage` and `RollbackFence`: see docs/dev/replication.md. A voter's view that shows the group elsewhere also keeps old disks from reviving it. |
 
 Epochs work although an older release writes the surviving history: its versions continue where the later history has an epoch, which is a fork.
 

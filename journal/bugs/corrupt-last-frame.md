@@ -1,6 +1,6 @@
 # K6: a sole replica lost its last acknowledged frame unnoticed
 
-Admitted by the repository, in docs/replication.md.
+Admitted by the repository, in docs/dev/replication.md.
 
 **Symptom and cause.** After a crash, a corrupt last frame looks like a torn write, and is truncated.
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** docs/simulation.md explains how to run more seeds, and how to replay one. */
+/** docs/dev/simulation.md explains how to run more seeds, and how to replay one. */
 final class ClusterSimulationTest {
     private static final int THREAD_COUNT = 4;
 

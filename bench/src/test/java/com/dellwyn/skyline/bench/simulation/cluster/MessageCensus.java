@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Counts the messages per node and second in a large cluster of one-core nodes, by kind and by the pool of the node. The fleet
- * is small, so the counts are those of the periodic messages. docs/simulation.md has the command.
+ * is small, so the counts are those of the periodic messages. docs/dev/simulation.md has the command.
  */
 final class MessageCensus {
     private static final int PARTITION_COUNT = 40;

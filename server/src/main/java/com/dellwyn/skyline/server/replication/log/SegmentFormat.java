@@ -8,7 +8,8 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The layout of a file of the write-ahead log: a header, then one frame per sync. docs/replication.md has the fields.
+ * The layout of a file of the write-ahead log: a header, then one frame per sync.
+ * docs/dev/replication.md has the fields.
  *
  * <p>A frame's header checksum covers its own address, so a search for the next frame after a corrupt one cannot be
  * misled by a payload.

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import org.junit.jupiter.api.Test;
 
-/** docs/simulation.md explains how to run more seeds, and how to replay one. */
+/** docs/dev/simulation.md explains how to run more seeds, and how to replay one. */
 final class ReplicationSimulationTest {
     @Test
     void randomSeedsKeepAllInvariants() {
