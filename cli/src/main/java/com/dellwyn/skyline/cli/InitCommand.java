@@ -1,6 +1,6 @@
 package com.dellwyn.skyline.cli;
 
-import com.dellwyn.skyline.server.control.ClusterInitializer;
+import com.dellwyn.skyline.server.control.lifecycle.ClusterInitializer;
 import com.dellwyn.skyline.server.launch.OperatorSession;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import java.io.PrintWriter;

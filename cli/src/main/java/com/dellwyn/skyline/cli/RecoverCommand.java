@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.cli;
 
-import com.dellwyn.skyline.server.control.ClusterRecoverer;
-import com.dellwyn.skyline.server.control.IdRanges;
+import com.dellwyn.skyline.server.control.lifecycle.ClusterRecoverer;
+import com.dellwyn.skyline.server.control.view.IdRanges;
 import com.dellwyn.skyline.server.launch.OperatorSession;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import java.io.PrintWriter;

@@ -88,6 +88,7 @@ final class ArchitectureTest {
                 .resideOutsideOfPackages(
                         ROOT + "server.runtime..",
                         ROOT + "server.node..",
+                        ROOT + "server.jvm..",
                         ROOT + "server.launch..",
                         ROOT + "server.security..")
                 .and()

@@ -10,7 +10,7 @@ import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
-import com.dellwyn.skyline.server.coordinator.MemberEncoder;
+import com.dellwyn.skyline.server.coordinator.answer.MemberEncoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

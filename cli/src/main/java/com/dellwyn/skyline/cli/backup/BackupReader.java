@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dellwyn.skyline.api.BackupSummary;
 import com.dellwyn.skyline.api.TruckRow;
 import com.dellwyn.skyline.api.json.JsonReader;
-import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
+import com.dellwyn.skyline.server.router.UpdateValidator;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;

@@ -8,7 +8,7 @@ import com.dellwyn.skyline.cli.output.ProgressBar;
 import com.dellwyn.skyline.cli.output.Terminal;
 import com.dellwyn.skyline.cli.transfer.ExportReader;
 import com.dellwyn.skyline.cli.transfer.InputFile;
-import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
+import com.dellwyn.skyline.server.router.UpdateValidator;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.StatusRuntimeException;
 import java.io.EOFException;

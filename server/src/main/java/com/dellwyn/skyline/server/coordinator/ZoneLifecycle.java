@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.coordinator.answer.QueryBudget;
 import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.phase.EnginePhases;
 import com.dellwyn.skyline.server.proto.ZoneKey;

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.model.NearbyTrucks;
 import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.coordinator.answer.QueryBudget;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import java.util.LinkedHashMap;

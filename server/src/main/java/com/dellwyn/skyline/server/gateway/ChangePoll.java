@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.ChangePage;
-import com.dellwyn.skyline.server.gateway.limit.PageReadQueue;
+import com.dellwyn.skyline.server.gateway.admission.PageReadQueue;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
-import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.router.Fleet;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.gateway;
 
-import com.dellwyn.skyline.server.gateway.limit.PageReadQueue;
-import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.gateway.admission.PageReadQueue;
+import com.dellwyn.skyline.server.router.Fleet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

@@ -2,8 +2,8 @@ package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
-import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.partition.backup.RestoreGate;
+import com.dellwyn.skyline.server.router.Fleet;
 import java.util.concurrent.CompletableFuture;
 
 /** Adds to control's status what only the partitions know. */

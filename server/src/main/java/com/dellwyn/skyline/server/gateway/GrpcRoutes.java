@@ -1,7 +1,9 @@
 package com.dellwyn.skyline.server.gateway;
 
-import com.dellwyn.skyline.server.gateway.limit.MeteredMarshaller;
-import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
+import com.dellwyn.skyline.server.gateway.admission.MeteredMarshaller;
+import com.dellwyn.skyline.server.gateway.admission.RequestBudget;
+import com.dellwyn.skyline.server.gateway.connection.GrpcCommandScanner;
+import com.dellwyn.skyline.server.gateway.connection.PartialCommandBudget;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.grpc.GrpcService;

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.BlockDecoder;
 import com.dellwyn.skyline.api.WatchCommand;
+import com.dellwyn.skyline.server.gateway.connection.SendQueue;
 import com.dellwyn.skyline.server.gateway.watch.ClientStream;
 import com.dellwyn.skyline.server.gateway.watch.MessageEncoder;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;

@@ -3,7 +3,7 @@ package com.dellwyn.skyline.server.gateway;
 import com.dellwyn.skyline.api.HoldRequest;
 import com.dellwyn.skyline.api.HoldResponse;
 import com.dellwyn.skyline.api.ReleaseRequest;
-import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.router.Fleet;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,6 +1,6 @@
 package com.dellwyn.skyline.server.gateway;
 
-import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
+import com.dellwyn.skyline.server.gateway.admission.RequestBudget;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;

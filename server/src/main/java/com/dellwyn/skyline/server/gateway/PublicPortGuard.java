@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.server.gateway.connection.ConnectionGuard;
+import com.dellwyn.skyline.server.gateway.connection.SlicedReads;
 import com.dellwyn.skyline.server.transport.AnonymousBudget;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;

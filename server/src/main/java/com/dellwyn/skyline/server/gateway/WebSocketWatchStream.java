@@ -2,6 +2,9 @@ package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.api.json.JsonReader;
+import com.dellwyn.skyline.server.gateway.connection.PartialCommandBudget;
+import com.dellwyn.skyline.server.gateway.connection.SendQueue;
+import com.dellwyn.skyline.server.gateway.connection.WholeLengthFields;
 import com.dellwyn.skyline.server.gateway.json.JsonWriter;
 import com.dellwyn.skyline.server.gateway.watch.ClientStream;
 import com.dellwyn.skyline.server.gateway.watch.PlainEncoder;

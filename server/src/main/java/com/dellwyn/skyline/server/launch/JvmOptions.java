@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.launch;
 
+import com.dellwyn.skyline.server.jvm.ClassArchive;
+import com.dellwyn.skyline.server.jvm.CompilerDirectives;
 import com.dellwyn.skyline.server.model.EnginePools;
-import com.dellwyn.skyline.server.node.ClassArchive;
-import com.dellwyn.skyline.server.node.CompilerDirectives;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.sun.management.OperatingSystemMXBean;

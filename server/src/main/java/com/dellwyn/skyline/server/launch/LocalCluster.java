@@ -1,6 +1,6 @@
 package com.dellwyn.skyline.server.launch;
 
-import com.dellwyn.skyline.server.control.ClusterInitializer;
+import com.dellwyn.skyline.server.control.lifecycle.ClusterInitializer;
 import com.dellwyn.skyline.server.node.ConfigException;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.proto.NodeSettings;

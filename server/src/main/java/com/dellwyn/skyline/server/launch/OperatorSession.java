@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.launch;
 
-import com.dellwyn.skyline.server.control.ClusterInitializer;
-import com.dellwyn.skyline.server.control.ClusterRecoverer;
-import com.dellwyn.skyline.server.control.ControlOptions;
+import com.dellwyn.skyline.server.control.lifecycle.ClusterInitializer;
+import com.dellwyn.skyline.server.control.lifecycle.ClusterRecoverer;
+import com.dellwyn.skyline.server.control.view.ControlOptions;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.node.Versions;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;

@@ -1,16 +1,21 @@
 package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.cluster.Roles;
-import com.dellwyn.skyline.server.control.ControlAgent;
-import com.dellwyn.skyline.server.control.ControlOptions;
-import com.dellwyn.skyline.server.control.ProcessFence;
-import com.dellwyn.skyline.server.control.ViewStore;
+import com.dellwyn.skyline.server.control.agent.ControlAgent;
+import com.dellwyn.skyline.server.control.view.ControlOptions;
+import com.dellwyn.skyline.server.control.view.ProcessFence;
+import com.dellwyn.skyline.server.control.view.ViewStore;
 import com.dellwyn.skyline.server.gateway.GatewayOptions;
 import com.dellwyn.skyline.server.gateway.GatewayRole;
-import com.dellwyn.skyline.server.partition.FleetClient;
+import com.dellwyn.skyline.server.jvm.ClassArchiveBuilder;
+import com.dellwyn.skyline.server.jvm.CompilerDirectives;
+import com.dellwyn.skyline.server.jvm.HeapTrimmer;
+import com.dellwyn.skyline.server.jvm.ThreadScheduling;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.replication.StorageOptions;
+import com.dellwyn.skyline.server.router.FleetClient;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.Resources;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.transport.HostPort;
 import com.dellwyn.skyline.server.transport.MeteredChannels;

@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.cluster.Roles;
-import com.dellwyn.skyline.server.control.ControlOptions;
 import com.dellwyn.skyline.server.control.plan.PartitionGrowthPlanner;
+import com.dellwyn.skyline.server.control.view.ControlOptions;
 import com.dellwyn.skyline.server.gateway.GatewayOptions;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.JwtSettings;

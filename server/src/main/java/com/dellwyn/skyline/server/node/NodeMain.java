@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.node;
 
-import com.dellwyn.skyline.server.control.ClusterMismatchException;
+import com.dellwyn.skyline.server.control.view.ClusterMismatchException;
+import com.dellwyn.skyline.server.jvm.CpuFeatures;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.NameResolution;

@@ -2,9 +2,12 @@ package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
-import com.dellwyn.skyline.server.control.ViewStore;
+import com.dellwyn.skyline.server.control.view.ViewStore;
+import com.dellwyn.skyline.server.jvm.CompilerDirectives;
+import com.dellwyn.skyline.server.jvm.ThreadScheduling;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.runtime.Resources;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import java.time.Duration;

@@ -1,7 +1,8 @@
 package com.dellwyn.skyline.server.node;
 
-import com.dellwyn.skyline.server.coordinator.EngineWarmup;
-import com.dellwyn.skyline.server.coordinator.EngineWarmup.Size;
+import com.dellwyn.skyline.server.coordinator.warmup.EngineWarmup;
+import com.dellwyn.skyline.server.coordinator.warmup.EngineWarmup.Size;
+import com.dellwyn.skyline.server.jvm.CompilerDirectives;
 import com.dellwyn.skyline.server.model.EnginePools;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

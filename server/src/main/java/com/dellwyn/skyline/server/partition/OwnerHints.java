@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.server.partition;
 
-import com.dellwyn.skyline.server.partition.routing.OwnerCache;
 import com.dellwyn.skyline.server.partition.state.RowRange;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.dellwyn.skyline.server.router.OwnerCache;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;

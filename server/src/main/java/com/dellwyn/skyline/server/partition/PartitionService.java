@@ -2,7 +2,6 @@ package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
-import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.Rows;
@@ -39,6 +38,7 @@ import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
 import com.dellwyn.skyline.server.proto.partition.WallTime;
 import com.dellwyn.skyline.server.proto.partition.WallTimeRequest;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.Tasks;
 import com.dellwyn.skyline.server.runtime.TickSchedule;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;

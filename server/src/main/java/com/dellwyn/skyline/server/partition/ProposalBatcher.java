@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.server.partition;
 
-import com.dellwyn.skyline.server.partition.routing.Pacer;
-import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.ClockRules;
 import com.dellwyn.skyline.server.phase.Phase;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
@@ -10,8 +8,10 @@ import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.dellwyn.skyline.server.router.Pacer;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.dellwyn.skyline.server.runtime.Tasks;
 import com.dellwyn.skyline.server.runtime.TickSchedule;
 import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import io.grpc.Status;

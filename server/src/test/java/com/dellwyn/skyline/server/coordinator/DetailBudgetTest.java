@@ -8,6 +8,7 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.coordinator.answer.QueryBudget;
 import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryDelta;

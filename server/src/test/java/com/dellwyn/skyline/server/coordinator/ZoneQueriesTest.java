@@ -20,6 +20,7 @@ import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.coordinator.answer.QueryBudget;
 import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;

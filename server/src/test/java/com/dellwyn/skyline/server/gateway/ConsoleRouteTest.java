@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.dellwyn.skyline.server.gateway.GatewayOptions.Limits;
+import com.dellwyn.skyline.server.gateway.connection.DownloadQueue;
 import com.google.common.io.Resources;
 import com.linecorp.armeria.client.BlockingWebClient;
 import com.linecorp.armeria.common.AggregatedHttpResponse;

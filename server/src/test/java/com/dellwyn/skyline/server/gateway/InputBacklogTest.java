@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.WatchCommand;
+import com.dellwyn.skyline.server.gateway.connection.SlicedReads;
+import com.dellwyn.skyline.server.gateway.connection.StreamWindow;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.server.gateway.GatewayOptions.Limits;
+import com.dellwyn.skyline.server.gateway.connection.StreamResets;
 import io.grpc.ManagedChannel;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthGrpc;

@@ -6,7 +6,7 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.backlog.ClusterBacklog;
-import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
+import com.dellwyn.skyline.server.gateway.admission.RequestAdmission;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
 import com.dellwyn.skyline.server.security.Caller;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;

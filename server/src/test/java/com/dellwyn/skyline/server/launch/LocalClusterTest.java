@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.dellwyn.skyline.api.PartitionStatus;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.server.cluster.Roles;
-import com.dellwyn.skyline.server.control.ClusterRecoverer;
+import com.dellwyn.skyline.server.control.lifecycle.ClusterRecoverer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

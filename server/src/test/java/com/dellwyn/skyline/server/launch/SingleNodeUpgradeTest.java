@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.client.SkylineClient;
-import com.dellwyn.skyline.server.control.ClusterInitializer;
+import com.dellwyn.skyline.server.control.lifecycle.ClusterInitializer;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import java.io.IOException;

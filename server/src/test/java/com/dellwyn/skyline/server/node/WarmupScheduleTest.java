@@ -3,7 +3,7 @@ package com.dellwyn.skyline.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.dellwyn.skyline.server.coordinator.EngineWarmup.Size;
+import com.dellwyn.skyline.server.coordinator.warmup.EngineWarmup.Size;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;

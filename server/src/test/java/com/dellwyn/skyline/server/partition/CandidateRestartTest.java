@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.api.UpdateRequest;
-import com.dellwyn.skyline.server.candidate.CandidateRole;
+import com.dellwyn.skyline.server.partition.candidate.CandidateRole;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.StreamInventory;

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.replication.RaftTestCluster;
 import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.router.FleetClient;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.server.fuzz.Fuzz;
-import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.RowMessages;
@@ -18,6 +17,7 @@ import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.ExpirePositions;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
+import com.dellwyn.skyline.server.router.UpdateValidator;
 import com.google.common.collect.Collections2;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;

@@ -3,7 +3,6 @@ package com.dellwyn.skyline.server.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Update;
-import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.proto.partition.ClockStatus;
@@ -11,6 +10,7 @@ import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
+import com.dellwyn.skyline.server.router.UpdateValidator;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;

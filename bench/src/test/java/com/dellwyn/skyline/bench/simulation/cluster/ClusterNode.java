@@ -1,15 +1,15 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
 import com.dellwyn.skyline.server.cluster.RowLimits;
-import com.dellwyn.skyline.server.control.ControlAgent;
-import com.dellwyn.skyline.server.control.ControlOptions;
-import com.dellwyn.skyline.server.control.ProcessFence;
-import com.dellwyn.skyline.server.control.ViewStore;
+import com.dellwyn.skyline.server.control.agent.ControlAgent;
+import com.dellwyn.skyline.server.control.view.ControlOptions;
+import com.dellwyn.skyline.server.control.view.ProcessFence;
+import com.dellwyn.skyline.server.control.view.ViewStore;
 import com.dellwyn.skyline.server.node.BackendRoles;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.node.NodeEnvironment;
-import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.replication.StorageOptions;
+import com.dellwyn.skyline.server.router.Fleet;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;

@@ -3,7 +3,7 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.ExportPage;
-import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.router.Fleet;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;

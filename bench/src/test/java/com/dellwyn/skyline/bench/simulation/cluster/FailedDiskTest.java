@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.server.cluster.StateView;
-import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.runtime.Tasks;
 import com.dellwyn.skyline.server.simulation.SimulatedDisk;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import java.time.Duration;

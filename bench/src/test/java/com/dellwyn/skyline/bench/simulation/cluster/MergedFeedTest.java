@@ -15,7 +15,7 @@ import com.dellwyn.skyline.api.TruckRow;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResult;
-import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.router.Fleet;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.Simulation;

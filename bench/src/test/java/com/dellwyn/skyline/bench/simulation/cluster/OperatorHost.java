@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
-import com.dellwyn.skyline.server.control.ClusterInitializer;
-import com.dellwyn.skyline.server.control.ClusterRecoverer;
-import com.dellwyn.skyline.server.control.ControlOptions;
+import com.dellwyn.skyline.server.control.lifecycle.ClusterInitializer;
+import com.dellwyn.skyline.server.control.lifecycle.ClusterRecoverer;
+import com.dellwyn.skyline.server.control.view.ControlOptions;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;

@@ -16,7 +16,7 @@ import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.PackedRecords;
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.measure.Cuts;
-import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
+import com.dellwyn.skyline.server.router.SequenceConfirmer;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import com.google.common.primitives.Longs;
 import io.grpc.Status;

@@ -16,7 +16,7 @@ import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.RestoreRequest;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
-import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.router.Fleet;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.Simulation;

@@ -3,12 +3,12 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.cluster.StateView;
-import com.dellwyn.skyline.server.control.ControlOptions;
+import com.dellwyn.skyline.server.control.view.ControlOptions;
 import com.dellwyn.skyline.server.node.NodeConfig;
-import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.router.Fleet;
 import com.dellwyn.skyline.server.simulation.SimulatedDisk;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;

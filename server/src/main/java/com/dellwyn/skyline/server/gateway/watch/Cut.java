@@ -3,7 +3,7 @@ package com.dellwyn.skyline.server.gateway.watch;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.model.Statuses;
-import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
+import com.dellwyn.skyline.server.router.SequenceConfirmer;
 import io.grpc.Status;
 import java.util.Arrays;
 import java.util.List;

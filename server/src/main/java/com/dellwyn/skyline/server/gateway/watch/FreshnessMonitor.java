@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import com.dellwyn.skyline.server.partition.Fleet;
-import com.dellwyn.skyline.server.partition.routing.Confirmation;
+import com.dellwyn.skyline.server.router.Confirmation;
+import com.dellwyn.skyline.server.router.Fleet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -6,7 +6,7 @@ import com.dellwyn.skyline.engine.model.TruckLabels;
 import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.server.model.Equipment;
 import com.dellwyn.skyline.server.model.Statuses;
-import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
+import com.dellwyn.skyline.server.router.UpdateValidator;
 import java.util.List;
 
 /** Validates the fields of a query that make up its {@link TruckSelector}. */

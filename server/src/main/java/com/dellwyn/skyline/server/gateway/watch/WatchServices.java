@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.router.Fleet;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import java.util.function.Supplier;

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.partition.export;
 
-import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.RowTable;
 import com.dellwyn.skyline.server.partition.state.RowView;
@@ -11,6 +10,7 @@ import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
 import com.dellwyn.skyline.server.proto.partition.Handoff;
 import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.Tasks;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.file.Path;

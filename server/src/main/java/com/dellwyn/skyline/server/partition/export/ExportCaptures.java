@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.partition.export;
 
-import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.proto.partition.Capture;
 import com.dellwyn.skyline.server.proto.partition.CaptureRequest;
 import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
 import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.Tasks;
 import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Path;

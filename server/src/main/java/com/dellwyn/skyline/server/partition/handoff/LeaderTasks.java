@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.server.partition.handoff;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.Tasks;
 import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.StatusRuntimeException;

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.partition.handoff;
 
-import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.Claims;
 import com.dellwyn.skyline.server.proto.partition.ClaimsRequest;
@@ -11,6 +10,7 @@ import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.proto.partition.PeerPosition;
 import com.dellwyn.skyline.server.proto.partition.Reassign;
 import com.dellwyn.skyline.server.proto.partition.Relocate;
+import com.dellwyn.skyline.server.runtime.Tasks;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;

@@ -2,7 +2,7 @@ package com.dellwyn.skyline.server.gateway.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dellwyn.skyline.server.partition.routing.Confirmation;
+import com.dellwyn.skyline.server.router.Confirmation;
 import com.dellwyn.skyline.server.runtime.TickSchedule;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package com.dellwyn.skyline.server.simulation.zone;
 
 import com.dellwyn.skyline.server.backlog.BacklogReporter;
-import com.dellwyn.skyline.server.candidate.CandidateRole;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
 import com.dellwyn.skyline.server.coordinator.ZoneServices;
 import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.memory.HeapProbe;
+import com.dellwyn.skyline.server.partition.candidate.CandidateRole;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.google.common.collect.Streams;

@@ -1,8 +1,0 @@
-package com.dellwyn.skyline.server.control;
-
-/** The node's configuration contradicts its cluster or its data directory, so the node must not run. */
-public final class ClusterMismatchException extends RuntimeException {
-    ClusterMismatchException(String message) {
-        super(message);
-    }
-}
