@@ -1,0 +1,2 @@
+/** The coordinator role. It admits zones, connects them to the partitions, and runs each through its states. */
+package com.dellwyn.skyline.server.coordinator;

@@ -1,0 +1,2 @@
+/** Writes, verifies and sends the snapshot files of replicated groups. */
+package com.dellwyn.skyline.server.replication.snapshot;
