@@ -9,8 +9,8 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.CutChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
@@ -53,7 +53,7 @@ final class EngineCluster implements Upstream {
     private final long[][] publishedCuts;
 
     private final LongAdder snapshotByteCount = new LongAdder();
-    private final Map<Integer, Consumer<ZoneLogEntry>> logListeners = new HashMap<>();
+    private final Map<Integer, Consumer<CutChanges>> cutListeners = new HashMap<>();
     private long term;
 
     /** By zone, the cost of its steps since {@link #startSpans}, or null before that. */
@@ -132,8 +132,8 @@ final class EngineCluster implements Upstream {
         return tiles.get(zoneIndex);
     }
 
-    void setLogListener(int zoneIndex, Consumer<ZoneLogEntry> listener) {
-        logListeners.put(zoneIndex, listener);
+    void setCutListener(int zoneIndex, Consumer<CutChanges> listener) {
+        cutListeners.put(zoneIndex, listener);
     }
 
     /** Returns false for a pickup that is far from every truck's first position, where there is no zone. */
@@ -199,7 +199,7 @@ final class EngineCluster implements Upstream {
      * Advances each zone's cut once. Throws an AssertionError if it lags without a refetch.
      */
     void tickZones(CpuTimer assemblyTimer, CpuTimer evaluationTimer) {
-        @Nullable ZoneLogEntry[] entries = new ZoneLogEntry[zones.size()];
+        @Nullable CutChanges[] entries = new CutChanges[zones.size()];
         IntStream.range(0, zones.size()).parallel().forEach(index -> {
             Zone zone = zones.get(index);
             runStep(zone, assemblyTimer, () -> {
@@ -208,11 +208,11 @@ final class EngineCluster implements Upstream {
                 entries[index] = zone.getAssembler().assembleCut();
                 zone.reportLoadingUsage();
             });
-            ZoneLogEntry entry = entries[index];
+            CutChanges entry = entries[index];
             if (entry != null) {
-                runStep(zone, evaluationTimer, () -> zone.applyEntry(entry));
+                runStep(zone, evaluationTimer, () -> zone.applyChanges(entry));
                 publishedCuts[index] = entry.cut();
-                logListeners.getOrDefault(index, _ -> {}).accept(entry);
+                cutListeners.getOrDefault(index, _ -> {}).accept(entry);
             }
             if (zone.isConsistent() && !zone.getAssembler().isRefetching() && !isCutCurrent(zone)) {
                 throw new AssertionError("zone %d has no refetch, but its cut is %s instead of %s"

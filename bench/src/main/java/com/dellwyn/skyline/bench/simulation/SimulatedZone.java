@@ -6,7 +6,7 @@ import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import com.dellwyn.skyline.engine.stream.CutChanges;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,15 +84,15 @@ final class SimulatedZone {
         if (random.nextInt(REFERENCE_MOVE_INTERVAL) == 0) {
             engine.getAssembler().moveReference(new Area(tile).getCorner(random.nextInt(Area.CORNER_COUNT)));
         }
-        ZoneLogEntry entry = engine.getAssembler().assembleCut();
-        if (entry != null) {
-            engine.applyEntry(entry);
-            verifyEntry(entry);
+        CutChanges changes = engine.getAssembler().assembleCut();
+        if (changes != null) {
+            engine.applyChanges(changes);
+            verifyChanges(changes);
         }
     }
 
-    private void verifyEntry(ZoneLogEntry entry) {
-        long[] newCut = entry.cut();
+    private void verifyChanges(CutChanges changes) {
+        long[] newCut = changes.cut();
         for (int partition = 0; partition < cut.length; partition++) {
             if (newCut[partition] < cut[partition]) {
                 throw new AssertionError("cut went from " + Arrays.toString(cut) + " to " + Arrays.toString(newCut));

@@ -19,8 +19,8 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.NearbyTrucks;
+import com.dellwyn.skyline.engine.stream.CutChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.AnswerSink;
 import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
@@ -151,10 +151,10 @@ final class FrontierBenchmark implements AnswerSink, Upstream {
     private double applyChanges() {
         int[] changedSlots =
                 changes.keySet().stream().mapToInt(Integer::intValue).toArray();
-        var entry = new ZoneLogEntry(new long[1], changedSlots, changes.values().toArray(byte[][]::new));
+        var entry = new CutChanges(new long[1], changedSlots, changes.values().toArray(byte[][]::new));
         changes.clear();
         double startSeconds = getCpuSeconds();
-        zone.applyEntry(entry);
+        zone.applyChanges(entry);
         return getCpuSeconds() - startSeconds;
     }
 

@@ -4,8 +4,8 @@ import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.stream.CutChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
@@ -79,7 +79,7 @@ final class LinkedZone implements Upstream {
             link.leader().source.sealBatches();
             link.deliverMessages(Integer.MAX_VALUE, 0);
         }
-        ZoneLogEntry entry = zone.advanceCut();
+        CutChanges entry = zone.advanceCut();
         return entry == null ? null : entry.cut();
     }
 

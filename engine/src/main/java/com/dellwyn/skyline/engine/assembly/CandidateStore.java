@@ -3,8 +3,8 @@ package com.dellwyn.skyline.engine.assembly;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.storage.TruckStore;
+import com.dellwyn.skyline.engine.stream.CutChanges;
 import com.dellwyn.skyline.engine.stream.Inventory;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -59,7 +59,7 @@ final class CandidateStore {
     private byte[] probe = {};
     private int probeHash;
 
-    /** The caller applies each entry of {@link #drainChanges} to {@code publishedTrucks} before the next change. */
+    /** The caller applies each result of {@link #drainChanges} to {@code publishedTrucks} before the next change. */
     CandidateStore(TruckStore publishedTrucks, Listener listener) {
         this.publishedTrucks = publishedTrucks;
         this.listener = listener;
@@ -162,7 +162,7 @@ final class CandidateStore {
     }
 
     /** Returns the net changes, which lead to {@code cut}, and frees the slots of the removed trucks. */
-    ZoneLogEntry drainChanges(long[] cut) {
+    CutChanges drainChanges(long[] cut) {
         int[] slots = new int[changedTrucks.size()];
         byte[] @Nullable [] trucks = new byte[slots.length][];
         int count = 0;
@@ -184,7 +184,7 @@ final class CandidateStore {
         changedBytes = 0;
         // A new map is young like its values, so the collector need not track its references.
         changedTrucks = new Int2ObjectLinkedOpenHashMap<>(Math.min(slots.length, MAX_RETAINED_COUNT));
-        return new ZoneLogEntry(cut, Arrays.copyOf(slots, count), Arrays.copyOf(trucks, count));
+        return new CutChanges(cut, Arrays.copyOf(slots, count), Arrays.copyOf(trucks, count));
     }
 
     private void markChanged(int slot, byte[] truck) {

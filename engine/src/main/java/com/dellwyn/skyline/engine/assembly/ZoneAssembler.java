@@ -8,9 +8,9 @@ import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.CutChanges;
 import com.dellwyn.skyline.engine.stream.PartitionSummary;
 import com.dellwyn.skyline.engine.stream.StreamId;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -81,7 +81,7 @@ public final class ZoneAssembler {
     private int referenceTruckCount;
     private long refetchCount;
 
-    /** The caller applies each entry to {@code publishedTrucks} before the next {@link #assembleCut}. */
+    /** The caller applies each {@link CutChanges} to {@code publishedTrucks} before the next {@link #assembleCut}. */
     public ZoneAssembler(
             Area area, int partitionCount, Settings settings, TruckStore publishedTrucks, Upstream upstream) {
         this.area = area;
@@ -145,8 +145,8 @@ public final class ZoneAssembler {
         }
     }
 
-    /** Applies the queued batches that form a closed cut, sends feedback, and returns the next entry if there is one. */
-    public @Nullable ZoneLogEntry assembleCut() {
+    /** Applies the queued batches that form a closed cut, sends feedback, and returns the changes of the next cut, or null. */
+    public @Nullable CutChanges assembleCut() {
         hasUncheckedBatches |= queues.releaseBatches(epochStride, this::applyBatch);
         if (store.getTruckCount() > 2 * referenceTruckCount) {
             reviewReference();

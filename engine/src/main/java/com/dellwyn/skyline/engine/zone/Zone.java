@@ -11,15 +11,15 @@ import com.dellwyn.skyline.engine.model.NearbyTrucks;
 import com.dellwyn.skyline.engine.model.TruckSelector;
 import com.dellwyn.skyline.engine.storage.BlockStore;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import com.dellwyn.skyline.engine.stream.CutChanges;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The engine of one zone: a {@link ZoneAssembler} that turns the candidate streams into log entries, and an evaluator
- * that keeps the answers exact at the cut of the last applied entry. Not thread-safe.
+ * The engine of one zone: a {@link ZoneAssembler} that turns the candidate streams into {@link CutChanges}, and an evaluator
+ * that keeps the answers exact at the last applied cut. Not thread-safe.
  */
 public final class Zone {
     /** A batch, the arrays of its trucks and their entries in the assembler's tables. */
@@ -34,7 +34,7 @@ public final class Zone {
     /** What a new slot takes, besides its truck, by the end of the first wave of certificates. */
     private static final long NEW_SLOT_BYTES = 400;
 
-    /** An entry's header and padding for each truck, and its columns. */
+    /** The header and padding of each truck in a {@link CutChanges}, and its elements of the arrays. */
     private static final long ENTRY_BYTES_PER_TRUCK = 32;
 
     private final ZoneAssembler assembler;
@@ -53,7 +53,7 @@ public final class Zone {
 
     private long unpublishedBytes;
 
-    /** The entry that is being applied. */
+    /** The {@link CutChanges} that are being applied. */
     private long entryBytes;
 
     /** What has been reserved since the last report. */
@@ -102,19 +102,19 @@ public final class Zone {
         });
     }
 
-    /** Returns the assembler. Each entry that it assembles must go to {@link #applyEntry} before its next call. */
+    /** Returns the assembler. Each cut that it assembles must go to {@link #applyChanges} before its next call. */
     public ZoneAssembler getAssembler() {
         return assembler;
     }
 
-    /** Assembles and applies the next entry, and returns it. Returns null, with unchanged answers, if there is none. */
-    public @Nullable ZoneLogEntry advanceCut() {
-        ZoneLogEntry entry = assembler.assembleCut();
+    /** Assembles and applies the next cut, and returns its changes. Returns null, with unchanged answers, if there is none. */
+    public @Nullable CutChanges advanceCut() {
+        CutChanges changes = assembler.assembleCut();
         reportLoadingUsage();
-        if (entry != null) {
-            applyEntry(entry);
+        if (changes != null) {
+            applyChanges(changes);
         }
-        return entry;
+        return changes;
     }
 
     /** Reports the batches and candidates that the assembler has collected, if they have changed. Call it after each assembly. */
@@ -133,15 +133,15 @@ public final class Zone {
         }
     }
 
-    /** Moves the answers to the cut of {@code entry}, and sends their changes to their sinks. */
-    public void applyEntry(ZoneLogEntry entry) {
-        reserveEntry(entry);
-        trucks.current.reserveIfEmpty(entry.trucks());
-        IntArrayList slots = IntArrayList.wrap(entry.slots());
-        for (int index = 0; index < entry.slots().length; index++) {
+    /** Moves the answers to the cut of {@code changes}, and sends their changes to their sinks. */
+    public void applyChanges(CutChanges changes) {
+        reserveChanges(changes);
+        trucks.current.reserveIfEmpty(changes.trucks());
+        IntArrayList slots = IntArrayList.wrap(changes.slots());
+        for (int index = 0; index < changes.slots().length; index++) {
             trucks.current.prefetch(prefetcher, slots, index, ZoneTrucks.TRUCK_PREFETCH_BYTES);
-            if (!trucks.current.holdsEqual(entry.slots()[index], entry.trucks()[index])) {
-                obtainEvaluator().putTruck(entry.slots()[index], entry.trucks()[index]);
+            if (!trucks.current.holdsEqual(changes.slots()[index], changes.trucks()[index])) {
+                obtainEvaluator().putTruck(changes.slots()[index], changes.trucks()[index]);
             }
         }
         obtainEvaluator().updateAnswers();
@@ -263,15 +263,16 @@ public final class Zone {
         return evaluator;
     }
 
-    private void reserveEntry(ZoneLogEntry entry) {
+    private void reserveChanges(CutChanges changes) {
         int slotLimit = trucks.current.getSlotLimit();
         long newSlotBytes = 0;
-        for (int index = 0; index < entry.slots().length; index++) {
-            byte[] truck = entry.trucks()[index];
+        for (int index = 0; index < changes.slots().length; index++) {
+            byte[] truck = changes.trucks()[index];
             if (truck != null) {
                 entryBytes += ENTRY_BYTES_PER_TRUCK + truck.length;
-                newSlotBytes +=
-                        entry.slots()[index] < slotLimit ? 0 : isNearby ? CriteriaTree.BYTES_PER_TRUCK : NEW_SLOT_BYTES;
+                newSlotBytes += changes.slots()[index] < slotLimit
+                        ? 0
+                        : isNearby ? CriteriaTree.BYTES_PER_TRUCK : NEW_SLOT_BYTES;
             }
         }
         addReservation(entryBytes + newSlotBytes);

@@ -10,8 +10,8 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.CutChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -169,7 +169,7 @@ class FeedbackTest implements Upstream {
             IntStream.range(0, PARTITION_COUNT)
                     .filter(partition -> !isSilent.get(partition))
                     .forEach(partition -> sources.get(partition).sealBatches());
-            ZoneLogEntry entry = assembler.assembleCut();
+            CutChanges entry = assembler.assembleCut();
             maxCandidateCount = Math.max(maxCandidateCount, assembler.getCandidateCount());
             if (entry != null) {
                 storeTrucks(entry);
@@ -179,7 +179,7 @@ class FeedbackTest implements Upstream {
         return cutCount;
     }
 
-    private void storeTrucks(ZoneLogEntry entry) {
+    private void storeTrucks(CutChanges entry) {
         for (int index = 0; index < entry.slots().length; index++) {
             trucks.put(entry.slots()[index], entry.trucks()[index]);
         }

@@ -14,10 +14,10 @@ import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.CutChanges;
 import com.dellwyn.skyline.engine.stream.PartitionSummary;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -171,11 +171,11 @@ class MemoryUsageTest {
     }
 
     private void putTrucks(int count, IntFunction<byte[]> factory) {
-        zone.applyEntry(createEntry(count, factory));
+        zone.applyChanges(createChanges(count, factory));
     }
 
-    private static ZoneLogEntry createEntry(int count, IntFunction<byte[]> factory) {
-        return new ZoneLogEntry(
+    private static CutChanges createChanges(int count, IntFunction<byte[]> factory) {
+        return new CutChanges(
                 new long[] {count},
                 IntStream.range(0, count).toArray(),
                 IntStream.range(0, count).mapToObj(factory).toArray(byte[][]::new));

@@ -3,7 +3,7 @@ package com.dellwyn.skyline.server.coordinator;
 import com.dellwyn.skyline.engine.assembly.EpochFrontier;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import com.dellwyn.skyline.engine.stream.CutChanges;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.runtime.EpochClock;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -58,18 +58,18 @@ final class CutPacer {
 
     /** Lets {@code assembler} take the next cut. For the zone's thread only. */
     @Nullable
-    ZoneLogEntry assembleCut(ZoneAssembler assembler) {
+    CutChanges assembleCut(ZoneAssembler assembler) {
         long nowMs = runtime.getMonotonicMs();
         long periodMs = runtime.getTickSchedule().getEpochTick().period().toMillis();
         assembler.recordElapsedTime(Math.min(nowMs - lastCutMs, MAX_COUNTED_TICKS * periodMs));
         lastCutMs = nowMs;
         assembler.setEpochStride(getStride());
-        ZoneLogEntry entry = assembler.assembleCut();
+        CutChanges changes = assembler.assembleCut();
         synchronized (this) {
             frontier.raiseEpoch(assembler.getEpoch());
             isRefetching = assembler.isRefetching();
         }
-        return entry;
+        return changes;
     }
 
     /** Returns whether {@code batch} completes the input of a cut, or may end a refetch. */

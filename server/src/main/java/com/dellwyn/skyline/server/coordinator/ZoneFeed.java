@@ -3,8 +3,8 @@ package com.dellwyn.skyline.server.coordinator;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.CutChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
@@ -83,13 +83,13 @@ final class ZoneFeed implements Upstream {
         memory.refuseBatches(Zone.PEAK_BYTES_PER_BATCH_BYTE * byteCount);
     }
 
-    /** Sends the feedback before the entry is evaluated, so that the partitions' next batches answer it. */
+    /** Sends the feedback before the cut is evaluated, so that the partitions' next batches answer it. */
     @Nullable
-    ZoneLogEntry assembleCut(ZoneAssembler assembler) {
+    CutChanges assembleCut(ZoneAssembler assembler) {
         deliverBatches(assembler);
         long refetchCount = assembler.getRefetchCount();
         long suspensionCount = assembler.getSuspensionCount();
-        ZoneLogEntry entry = pacer.assembleCut(assembler);
+        CutChanges changes = pacer.assembleCut(assembler);
         flushFeedback();
         refetchCounter.increment((double) (assembler.getRefetchCount() - refetchCount));
         if (assembler.getSuspensionCount() > suspensionCount) {
@@ -97,7 +97,7 @@ final class ZoneFeed implements Upstream {
                     "Zone {} suspends its filters, because refetches keep following each other",
                     ZoneKeys.formatName(key));
         }
-        return entry;
+        return changes;
     }
 
     @Override

@@ -2,7 +2,7 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import com.dellwyn.skyline.engine.stream.CutChanges;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.cluster.ClusterView;
@@ -199,10 +199,10 @@ final class ZoneLifecycle {
         }
     }
 
-    private void publishEntry(ZoneLogEntry entry) {
+    private void publishChanges(CutChanges changes) {
         long eventCount = zone.countEvents();
-        long[] cut = entry.cut();
-        zone.applyEntry(entry);
+        long[] cut = changes.cut();
+        zone.applyChanges(changes);
         eventCounter.increment((double) (zone.countEvents() - eventCount));
         queries.publishCut(cut);
     }
@@ -212,22 +212,22 @@ final class ZoneLifecycle {
         queries.runMoves();
         long startNs = services.runtime().getMonotonicNs();
         backlog.startInput();
-        ZoneLogEntry entry = feed.assembleCut(zone.getAssembler());
+        CutChanges changes = feed.assembleCut(zone.getAssembler());
         zone.reportLoadingUsage();
-        if (entry != null) {
-            publishEntry(entry);
+        if (changes != null) {
+            publishChanges(changes);
         }
         if (!zone.getAssembler().isRefetching()) {
             backlog.finishInput();
         }
-        if (entry != null) {
+        if (changes != null) {
             runCommandsAfterTick(startNs);
         }
-        if (entry != null && state == ZoneState.LOADING) {
+        if (changes != null && state == ZoneState.LOADING) {
             shared.admission().endLoading(key);
             enterState(ZoneState.LIVE);
         }
-        return entry != null;
+        return changes != null;
     }
 
     /** In a lagging zone the next tick is already queued, so the commands get as much time as this one has taken. */

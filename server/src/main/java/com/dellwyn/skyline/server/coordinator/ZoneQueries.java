@@ -4,10 +4,10 @@ import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.coordinator.answer.AnswerHistory;
-import com.dellwyn.skyline.server.coordinator.answer.Explainer;
 import com.dellwyn.skyline.server.coordinator.answer.GatewayQueries;
 import com.dellwyn.skyline.server.coordinator.answer.OpeningGroup;
 import com.dellwyn.skyline.server.coordinator.answer.QueryBudget;
+import com.dellwyn.skyline.server.coordinator.answer.ZoneExplainer;
 import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.OpenQuery;
@@ -235,7 +235,7 @@ final class ZoneQueries {
         int runCount = 0;
         for (var entry : explanations.entrySet()) {
             if (!entry.getKey().isDone() && isReached(entry.getValue().getMinCutList())) {
-                entry.getKey().complete(Explainer.explainRecord(zone, header.getCutList(), entry.getValue()));
+                entry.getKey().complete(ZoneExplainer.explainRecord(zone, header.getCutList(), entry.getValue()));
                 if (++runCount == MAX_EXPLANATION_GROUP_SIZE
                         || runtime.getMonotonicNs() - startNs >= EXPLANATION_GROUP_NS) {
                     queueExplanations();

@@ -6,7 +6,7 @@ import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import com.dellwyn.skyline.engine.stream.CutChanges;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.coordinator.answer.QueryBudget;
 import com.dellwyn.skyline.server.memory.HeapLedger;
@@ -51,7 +51,7 @@ final class DetailBudgetTest {
             }
             assertThat(answers).hasSize(QUERY_COUNT);
 
-            zone.applyEntry(createEntry(sequence));
+            zone.applyChanges(createChanges(sequence));
             queries.publishCut(new long[] {sequence});
             receiveFrames();
 
@@ -68,7 +68,7 @@ final class DetailBudgetTest {
             queries.closeQuery(sender, key, true);
         }
 
-        zone.applyEntry(createEntry(2));
+        zone.applyChanges(createChanges(2));
         queries.publishCut(new long[] {2});
 
         assertThat(zone.getQueryCount()).isBetween(1, QUERY_COUNT / 4);
@@ -94,9 +94,9 @@ final class DetailBudgetTest {
                 new QueryBudget.NodeShare(1),
                 _ -> {},
                 SystemRuntime.INSTANCE);
-        ZoneLogEntry entry = createEntry(1);
-        zone.applyEntry(entry);
-        queries.publishCut(entry.cut());
+        CutChanges changes = createChanges(1);
+        zone.applyChanges(changes);
+        queries.publishCut(changes.cut());
         return queries;
     }
 
@@ -133,7 +133,7 @@ final class DetailBudgetTest {
         call.messages.clear();
     }
 
-    private static ZoneLogEntry createEntry(long sequence) {
+    private static CutChanges createChanges(long sequence) {
         byte[][] trucks = new byte[TRUCK_COUNT][];
         for (int slot = 0; slot < TRUCK_COUNT; slot++) {
             byte[] record = TruckRecord.allocate(
@@ -145,7 +145,7 @@ final class DetailBudgetTest {
             TruckRecord.setFix(record, 0, 400_000_000, -980_000_000, 1);
             trucks[slot] = Candidate.fromRecord(record);
         }
-        return new ZoneLogEntry(
+        return new CutChanges(
                 new long[] {sequence}, IntStream.range(0, TRUCK_COUNT).toArray(), trucks);
     }
 }

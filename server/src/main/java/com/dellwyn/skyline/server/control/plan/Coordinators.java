@@ -66,7 +66,7 @@ final class Coordinators {
     private final OverloadTracker overloads;
     private final SortedSet<Integer> assignableIds = new TreeSet<>();
     private final boolean hasRecentFailure;
-    private final History history;
+    private final PlanHistory history;
     private final CpuModel cpu;
 
     /** By node, for its evaluators in the current and the planned map. */
@@ -80,7 +80,7 @@ final class Coordinators {
     Coordinators(
             StateView view,
             Observation observation,
-            History history,
+            PlanHistory history,
             MovePacer pacer,
             OverloadTracker overloads,
             CpuModel cpu) {

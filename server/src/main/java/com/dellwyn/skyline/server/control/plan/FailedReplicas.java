@@ -14,7 +14,7 @@ public final class FailedReplicas {
     private final Set<ReplicaKey> dueReplacements = new HashSet<>();
 
     /** Records in {@code history} which targets of {@code groups} have failed. */
-    FailedReplicas(List<Member> members, List<GroupPlacement> groups, History history, long replacementDelayMs) {
+    FailedReplicas(List<Member> members, List<GroupPlacement> groups, PlanHistory history, long replacementDelayMs) {
         List<Member> failedMembers =
                 members.stream().filter(Member::hasStorageFailures).toList();
         for (GroupPlacement group : groups) {

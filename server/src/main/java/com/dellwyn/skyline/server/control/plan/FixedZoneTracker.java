@@ -23,7 +23,7 @@ final class FixedZoneTracker {
     private FixedZoneTracker() {}
 
     /** A zone that enters the list has the evaluators that it has had until then. */
-    static List<FixedZonePlacement> listPlacements(StateView view, ZoneActivity activity, History history) {
+    static List<FixedZonePlacement> listPlacements(StateView view, ZoneActivity activity, PlanHistory history) {
         Map<ZoneKey, FixedZonePlacement> placements = new LinkedHashMap<>();
         for (FixedZonePlacement placement : view.getState().getFixedZonesList()) {
             ZoneKey zone = placement.getZone();

@@ -54,13 +54,13 @@ final class LeaderBalancer {
     private static final long MIN_COSTLY_TRUCK_COUNT = 1000;
 
     private final Observation observation;
-    private final History history;
+    private final PlanHistory history;
     private final MovePacer pacer;
     private final Map<Integer, Integer> leaderCounts = new HashMap<>();
     private final Set<Integer> involvedNodeIds = new HashSet<>();
     private final Set<Integer> loadingNodeIds = new HashSet<>();
 
-    LeaderBalancer(Observation observation, History history, MovePacer pacer) {
+    LeaderBalancer(Observation observation, PlanHistory history, MovePacer pacer) {
         this.pacer = pacer;
         this.observation = observation;
         this.history = history;

@@ -17,9 +17,9 @@ final class MemoryShortages {
     private static final long MIN_SHORTAGE_DURATION_MS = 6000;
 
     private final Observation observation;
-    private final History history;
+    private final PlanHistory history;
 
-    MemoryShortages(Observation observation, History history) {
+    MemoryShortages(Observation observation, PlanHistory history) {
         this.observation = observation;
         this.history = history;
         observation.getLiveReports().forEach(this::recordReport);

@@ -15,9 +15,9 @@ final class MovePacer {
     private static final int LATE_COOLDOWN_REPORT_COUNT = 30;
 
     private final Observation observation;
-    private final History history;
+    private final PlanHistory history;
 
-    MovePacer(Observation observation, History history) {
+    MovePacer(Observation observation, PlanHistory history) {
         this.observation = observation;
         this.history = history;
         if (observation.getLiveReports().stream().anyMatch(report -> report.getLateCutShare() > 0)) {

@@ -41,13 +41,13 @@ final class OverloadTracker {
     private static final long MAX_BACKOFF_MS = 10 * 60_000;
     private static final long RELAPSE_WINDOW_MS = 60_000;
 
-    private final History history;
+    private final PlanHistory history;
     private final Map<Integer, Backoff> backoffs = new HashMap<>();
     private final Set<Integer> overloadedIds = new HashSet<>();
     private long nowMs;
     private boolean isSevere;
 
-    OverloadTracker(History history) {
+    OverloadTracker(PlanHistory history) {
         this.history = history;
     }
 

@@ -101,7 +101,7 @@ public final class PartitionGrowthPlanner {
 
     /** {@code state} has the version of the current state. */
     static ClusterState advanceGrowth(
-            ClusterState state, Observation observation, Optional<Samples> trucks, History history) {
+            ClusterState state, Observation observation, Optional<Samples> trucks, PlanHistory history) {
         if (!state.hasGrowth()) {
             return state;
         }

@@ -41,7 +41,7 @@ public final class Planner {
     public record Decision(ClusterState state, List<LeaderTransfer> transfers) {}
 
     private final ControlPolicy policy;
-    private final History history = new History();
+    private final PlanHistory history = new PlanHistory();
     private final SlowNodes slowNodes = new SlowNodes(history);
     private final OverloadTracker overloads = new OverloadTracker(history);
     private final CpuModel cpu = new CpuModel(overloads);

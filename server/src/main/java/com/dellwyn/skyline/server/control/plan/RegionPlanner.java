@@ -38,7 +38,7 @@ final class RegionPlanner {
 
     private RegionPlanner() {}
 
-    static ClusterState planRegions(ClusterState state, Samples trucks, double skewLimit, History history) {
+    static ClusterState planRegions(ClusterState state, Samples trucks, double skewLimit, PlanHistory history) {
         double truckCount = trucks.sumWeights();
         int partitionCount = StateView.getRegionCount(state);
         if (state.getRegionsCount() == 0) {
@@ -59,7 +59,7 @@ final class RegionPlanner {
     }
 
     /** Gives the partitions that were added their share of the fleet. A small fleet needs no map for that. */
-    static ClusterState spreadRegions(ClusterState state, Samples trucks, History history) {
+    static ClusterState spreadRegions(ClusterState state, Samples trucks, PlanHistory history) {
         if (state.getRegionsCount() == 0 || trucks.sumWeights() < MIN_OVERLOADED_TRUCK_COUNT) {
             return state.toBuilder().clearRegions().build();
         }

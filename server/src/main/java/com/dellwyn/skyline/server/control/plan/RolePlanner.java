@@ -82,7 +82,7 @@ final class RolePlanner {
     }
 
     /** Adds spares to the pools whose load exceeds the estimate of {@link #planRoles}. */
-    void growBusyPools(Observation observation, History history) {
+    void growBusyPools(Observation observation, PlanHistory history) {
         for (String role : POOLED_ROLES) {
             List<Member> pool = members.stream()
                     .filter(member -> Roles.isActive(member, role) && isRetained(member))

@@ -50,7 +50,7 @@ final class SlowNodes {
 
     private static final int NODES_PER_SLOW_NODE = 4;
 
-    private final History history;
+    private final PlanHistory history;
     private final Map<Integer, Long> lagDurationsMs = new HashMap<>();
     private final Map<Integer, Exclusion> exclusions = new HashMap<>();
 
@@ -63,7 +63,7 @@ final class SlowNodes {
     private OptionalLong firstRoundMs = OptionalLong.empty();
     private long lastRoundMs;
 
-    SlowNodes(History history) {
+    SlowNodes(PlanHistory history) {
         this.history = history;
     }
 

@@ -31,7 +31,7 @@ final class ZonePlanner {
     private final StateView view;
     private final Observation observation;
     private final ControlPolicy policy;
-    private final History history;
+    private final PlanHistory history;
     private final CpuModel cpu;
     private final Coordinators coordinators;
     private final ZoneActivity activity;
@@ -40,7 +40,7 @@ final class ZonePlanner {
             ClusterState state,
             Observation observation,
             ControlPolicy policy,
-            History history,
+            PlanHistory history,
             MovePacer pacer,
             OverloadTracker overloads,
             CpuModel cpu) {

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /**
  * Completes the resumption of a client that holds a cut which this zone has skipped.
  *
- * <p>Such a client names an earlier cut, and the changes that it has applied since. A truck that neither those nor the zone's log
+ * <p>Such a client names an earlier cut, and the changes that it has applied since. A truck that neither those nor the {@link DeltaLog}
  * mention is the same at all three cuts, and the log has the latest state of those that it mentions. The rest have changed and changed
  * back within the skipped cuts. That is rare, so a temporary query scans the zone for them, with this as its sink.
  */

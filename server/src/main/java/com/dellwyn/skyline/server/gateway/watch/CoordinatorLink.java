@@ -130,7 +130,7 @@ final class CoordinatorLink {
     }
 
     /** {@link #startSource} must follow. */
-    Opening addOpening(Query query, ZoneKey zone) {
+    Opening addOpening(GatewayQuery query, ZoneKey zone) {
         OpeningWindow window = windows.computeIfAbsent(zone, OpeningWindow::new);
         Opening opening = new Opening(nextKey++, query, this, window);
         openings.put(opening.key, opening);
@@ -151,7 +151,7 @@ final class CoordinatorLink {
     }
 
     /** A shadow has no first answer, so it does not wait in its window. */
-    Opening addShadow(Query query, ZoneKey zone, int revision, QueryDefinition definition) {
+    Opening addShadow(GatewayQuery query, ZoneKey zone, int revision, QueryDefinition definition) {
         Opening opening = addOpening(query, zone);
         sendCommand(QueryCommand.newBuilder()
                 .setOpen(requestRevision(opening, revision, definition).setIsShadow(true)));

@@ -22,10 +22,10 @@ final class DeliveryMeter {
 
     private static final class Pair {
         final SampledUpdate update;
-        final Query query;
+        final GatewayQuery query;
         OptionalLong zoneCutNs = OptionalLong.empty();
 
-        Pair(SampledUpdate update, Query query) {
+        Pair(SampledUpdate update, GatewayQuery query) {
             this.update = update;
             this.query = query;
         }
@@ -48,11 +48,11 @@ final class DeliveryMeter {
 
     /** Pairs {@code update} with a random query of {@code session}, unless that query waits for a first answer. */
     void addPair(SampledUpdate update, WatchSession session, long nowNs) {
-        List<Query> queries = session.getQueries();
+        List<GatewayQuery> queries = session.getQueries();
         if (queries.isEmpty()) {
             return;
         }
-        Query query = queries.get(session.getRuntime().getRandom().nextInt(queries.size()));
+        GatewayQuery query = queries.get(session.getRuntime().getRandom().nextInt(queries.size()));
         List<Pair> pairs = pairsBySession.computeIfAbsent(session, _ -> new ArrayList<>());
         if (query.wasAdmitted() && pairs.size() < MAX_PAIRS_PER_SESSION) {
             pairs.add(new Pair(update, query));
@@ -75,8 +75,8 @@ final class DeliveryMeter {
 
     /** Returns whether the pair has been recorded, or its query has ended. */
     private boolean tryFinish(WatchSession session, Pair pair, long nowNs) {
-        Query query = pair.query;
-        List<Query> queries = session.getQueries();
+        GatewayQuery query = pair.query;
+        List<GatewayQuery> queries = session.getQueries();
         if (query.sessionIndex >= queries.size() || queries.get(query.sessionIndex) != query) {
             return true;
         }

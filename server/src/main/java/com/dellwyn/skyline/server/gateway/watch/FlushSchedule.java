@@ -61,7 +61,7 @@ final class FlushSchedule {
         @Nullable
         ZoneProgress findSlowestZone() {
             ZoneProgress slowest = null;
-            for (Query query : session.getQueries()) {
+            for (GatewayQuery query : session.getQueries()) {
                 ZoneProgress zone = query.source == null ? null : query.source.progress;
                 if (zone != null && (slowest == null || zone.epoch < slowest.epoch)) {
                     slowest = zone;

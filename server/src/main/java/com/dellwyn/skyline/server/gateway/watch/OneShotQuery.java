@@ -43,7 +43,7 @@ final class OneShotQuery implements FrameSink {
                             WatchSession session = loop.openSession(this);
                             var _ = firstFrame.whenCompleteAsync((_, _) -> session.unsubscribeAndClose(), eventLoop);
                             session.addQuery(
-                                    new Query(
+                                    new GatewayQuery(
                                             session,
                                             "one-shot",
                                             definition,

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Opening {
     final long key;
-    final Query query;
+    final GatewayQuery query;
     final CoordinatorLink link;
     final OpeningWindow window;
 
@@ -55,7 +55,7 @@ final class Opening {
     /** When the previous source began to lack this evaluator's cuts, or else {@link #requestNanos}. */
     long faultNanos;
 
-    Opening(long key, Query query, CoordinatorLink link, OpeningWindow window) {
+    Opening(long key, GatewayQuery query, CoordinatorLink link, OpeningWindow window) {
         this.key = key;
         this.query = query;
         this.link = link;

@@ -50,19 +50,19 @@ final class QueryRouter {
         this.eventLoop = eventLoop;
     }
 
-    void addQuery(Query query, OpeningWindow.Priority priority) {
+    void addQuery(GatewayQuery query, OpeningWindow.Priority priority) {
         scheduleSwap(query);
         routeQuery(query, priority);
     }
 
-    void rerouteIfDue(Query query, long nowNs) {
+    void rerouteIfDue(GatewayQuery query, long nowNs) {
         if (query.routingVersion != routingVersion || nowNs - query.routingDueNs >= 0) {
             routeQuery(query, OpeningWindow.Priority.BULK);
         }
     }
 
     /** Takes the next step toward the query's route. A source that can answer stays until a shadow can take its role. */
-    void routeQuery(Query query, OpeningWindow.Priority priority) {
+    void routeQuery(GatewayQuery query, OpeningWindow.Priority priority) {
         query.routingVersion = routingVersion;
         query.routingDueNs = query.swapDueNs;
         if (query.isSuspended()) {
@@ -112,7 +112,7 @@ final class QueryRouter {
     }
 
     void onShadowRefused(Opening shadow) {
-        Query query = shadow.query;
+        GatewayQuery query = shadow.query;
         query.closeShadow(shadow);
         query.shadowRetryNs = services.getMonotonicNs() + SHADOW_RETRY_DELAY_NS;
         query.routingDueNs = query.shadowRetryNs;
@@ -156,7 +156,7 @@ final class QueryRouter {
         links.clear();
     }
 
-    private Evaluators findEvaluators(Query query) {
+    private Evaluators findEvaluators(GatewayQuery query) {
         QueryDefinition definition = query.getDefinition();
         ClusterView.ZoneRoute route =
                 services.views().get().findZone(definition.pickup(), definition.getZoneSelector(), query.shardHash);
@@ -164,7 +164,7 @@ final class QueryRouter {
     }
 
     /** A client can lose its gateway just as its zone moves, splits or merges. Only the former evaluator then has its cut. */
-    private void tryFormerEvaluator(Query query, Evaluators evaluators, OpeningWindow.Priority priority) {
+    private void tryFormerEvaluator(GatewayQuery query, Evaluators evaluators, OpeningWindow.Priority priority) {
         ZoneKey zone = query.takeHeldZone();
         int nodeId = query.getHeldEvaluatorId();
         if (zone != null
@@ -208,7 +208,7 @@ final class QueryRouter {
                 || evaluators.findCurrentLink() == null;
     }
 
-    private void replaceSource(Query query, OpeningWindow.Priority priority) {
+    private void replaceSource(GatewayQuery query, OpeningWindow.Priority priority) {
         Opening shadow = query.shadow;
         if (shadow != null
                 && shadow.progress != null
@@ -224,7 +224,7 @@ final class QueryRouter {
     }
 
     private static boolean shouldPromote(Opening source, Opening shadow, Evaluators evaluators, long nowNs) {
-        Query query = source.query;
+        GatewayQuery query = source.query;
         if (source.progress == null || shadow.progress == null || !shadow.isCurrent() || !evaluators.contains(shadow)) {
             return false;
         }
@@ -248,7 +248,7 @@ final class QueryRouter {
     }
 
     private static void updateShadows(Opening source, Evaluators evaluators, long nowNs) {
-        Query query = source.query;
+        GatewayQuery query = source.query;
         // Moves are conflated, so the source's next answer may not be for the latest revision.
         boolean isMoving = source.isStreaming && source.requestedRevision > query.getSentRevision();
         int nextRevision = isMoving ? source.requestedRevision : query.getRevision();
@@ -295,7 +295,7 @@ final class QueryRouter {
                                 && source.link == evaluators.findPreferredLink()));
     }
 
-    private void scheduleSwap(Query query) {
+    private void scheduleSwap(GatewayQuery query) {
         query.swapDueNs =
                 services.getMonotonicNs() + services.runtime().getRandom().nextLong(MAX_SWAP_INTERVAL_NS);
         query.routingDueNs = query.swapDueNs;

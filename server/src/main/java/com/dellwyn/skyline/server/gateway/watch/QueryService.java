@@ -37,7 +37,7 @@ public final class QueryService implements AutoCloseable {
     private final List<ScheduledExecutorService> eventLoops;
     private final Executor workers;
     private final WatchServices services;
-    private final Explainer explainer;
+    private final ExplainService explainer;
     private final Map<ScheduledExecutorService, WatchLoop> loops = new LinkedHashMap<>();
 
     private volatile boolean isClosed;
@@ -75,7 +75,7 @@ public final class QueryService implements AutoCloseable {
                 new StreamBudget(maxUnsentBytes, runtime.getMonotonicNs()),
                 maxQueriesPerStream);
         registry.gauge("skyline.gateway.unsent.bytes", services.streamBudget().pool, BytePool::getHeldBytes);
-        this.explainer = new Explainer(fleet, services);
+        this.explainer = new ExplainService(fleet, services);
         eventLoops.forEach(
                 eventLoop -> loops.put(eventLoop, new WatchLoop(eventLoop, services, new DeliveryMeter(registry))));
         // Probes of several gateways that arrive together share the leaders' rounds of messages.

@@ -53,9 +53,9 @@ public final class WatchSession {
     private final QueryRouter router;
     private final FrameSink sink;
     private final StreamBudget.Account account;
-    private final Map<String, Query> queriesById = new HashMap<>();
-    private final List<Query> queries = new ArrayList<>();
-    private final Set<Query> urgentQueries = new LinkedHashSet<>();
+    private final Map<String, GatewayQuery> queriesById = new HashMap<>();
+    private final List<GatewayQuery> queries = new ArrayList<>();
+    private final Set<GatewayQuery> urgentQueries = new LinkedHashSet<>();
     private final Queue<Error> errors = new ArrayDeque<>(1);
     private final ClientClock clientClock = new ClientClock();
 
@@ -86,7 +86,7 @@ public final class WatchSession {
     }
 
     /** Returns the queries by their {@code sessionIndex}. The caller must not modify the list. */
-    List<Query> getQueries() {
+    List<GatewayQuery> getQueries() {
         return queries;
     }
 
@@ -146,7 +146,7 @@ public final class WatchSession {
 
     /** Ends all queries, so that they cannot be resumed, and closes the session. */
     void unsubscribeAndClose() {
-        queries.forEach(Query::closeOpenings);
+        queries.forEach(GatewayQuery::closeOpenings);
         close();
     }
 
@@ -154,7 +154,7 @@ public final class WatchSession {
     public void close() {
         if (!isClosed) {
             isClosed = true;
-            queries.forEach(Query::detachOpenings);
+            queries.forEach(GatewayQuery::detachOpenings);
             List.copyOf(queries).forEach(this::removeQuery);
             loop.removeSession(this);
             sink.close();
@@ -171,7 +171,7 @@ public final class WatchSession {
     }
 
     /** Throws RESOURCE_EXHAUSTED, and changes nothing, if the query's selector exceeds the quota. */
-    void addQuery(Query query, OpeningWindow.Priority priority) {
+    void addQuery(GatewayQuery query, OpeningWindow.Priority priority) {
         query.acquireSelector(services.selectorQuota());
         query.sessionIndex = queries.size();
         queries.add(query);
@@ -214,7 +214,7 @@ public final class WatchSession {
         while (unflushedQueryCount > 0 && batch.getByteCount() < maxByteCount) {
             unflushedQueryCount--;
             flushIndex = (flushIndex + 1) % queries.size();
-            Query query = queries.get(flushIndex);
+            GatewayQuery query = queries.get(flushIndex);
             flushQuery(query, batch, nowNanos, mayAdvance && query.getPendingByteCount() <= maxAnswerBytes);
         }
         if (!batch.isEmpty() || nowNanos - writeNanos >= KEEPALIVE_NANOS) {
@@ -244,7 +244,7 @@ public final class WatchSession {
         }
     }
 
-    void requestImmediateWrite(Query query) {
+    void requestImmediateWrite(GatewayQuery query) {
         urgentQueries.add(query);
         loop.scheduleWrite(this);
     }
@@ -266,7 +266,7 @@ public final class WatchSession {
     }
 
     /** Returns whether a first answer for {@code query} may be requested now, and counts it if so. */
-    boolean tryStartOpening(Query query) {
+    boolean tryStartOpening(GatewayQuery query) {
         return !isBacklogged() && account.tryStartOpening(query.needsDetailedReset(), services.getMonotonicNs());
     }
 
@@ -310,7 +310,7 @@ public final class WatchSession {
         account.setSentBytes(sink.getSentByteCount(), nowNanos);
         switch (account.judgeStream(nowNanos)) {
             case KEEP -> {}
-            case SUSPEND_QUERIES -> queries.forEach(Query::suspend);
+            case SUSPEND_QUERIES -> queries.forEach(GatewayQuery::suspend);
             case RESET_STREAM -> {
                 services.metrics().resets.increment();
                 sink.reset();
@@ -326,9 +326,9 @@ public final class WatchSession {
 
     /** Returns the number of answers that it added. */
     private int addUrgentQueries(FrameBatch batch, long maxByteCount, long maxAnswerBytes, long nowNanos) {
-        Iterator<Query> iterator = urgentQueries.iterator();
+        Iterator<GatewayQuery> iterator = urgentQueries.iterator();
         while (iterator.hasNext() && batch.getByteCount() < maxByteCount) {
-            Query query = iterator.next();
+            GatewayQuery query = iterator.next();
             if (query.getPendingByteCount() <= maxAnswerBytes) {
                 query.addToBatch(batch, nowNanos, Long.MAX_VALUE);
             }
@@ -339,7 +339,7 @@ public final class WatchSession {
         return batch.getAnswerCount();
     }
 
-    private void flushQuery(Query query, FrameBatch batch, long nowNanos, boolean admitsChanges) {
+    private void flushQuery(GatewayQuery query, FrameBatch batch, long nowNanos, boolean admitsChanges) {
         try {
             query.verifyMinCut(services.freshness().getLatestProbe());
         } catch (StatusRuntimeException e) {
@@ -387,7 +387,7 @@ public final class WatchSession {
         QueryDefinition definition = QueryDefinition.parse(request);
         ClusterView view = services.views().get();
         Cut minCut = Cut.parseMinCut(request.getMinCutList(), view);
-        Query query = new Query(this, queryId, definition, minCut, Cut.EMPTY);
+        GatewayQuery query = new GatewayQuery(this, queryId, definition, minCut, Cut.EMPTY);
         if (request.hasResume()) {
             query.setHeldAnswer(
                     ResumeTokens.parseToken(request.getResume().getToken()),
@@ -397,7 +397,7 @@ public final class WatchSession {
     }
 
     private void moveQuery(Move move) {
-        Query query = getQuery(move.getQueryId());
+        GatewayQuery query = getQuery(move.getQueryId());
         QueryDefinition definition =
                 services.selectorQuota().acquireSelector(query.getDefinition().applyMove(move));
         services.selectorQuota().releaseSelector(query.getDefinition());
@@ -405,8 +405,8 @@ public final class WatchSession {
         router.routeQuery(query, OpeningWindow.Priority.INTERACTIVE);
     }
 
-    private Query getQuery(String queryId) {
-        Query query = queriesById.get(queryId);
+    private GatewayQuery getQuery(String queryId) {
+        GatewayQuery query = queriesById.get(queryId);
         if (query == null) {
             throw Status.NOT_FOUND
                     .withDescription("query_id \"%s\" is not subscribed on this stream".formatted(queryId))
@@ -415,16 +415,16 @@ public final class WatchSession {
         return query;
     }
 
-    void failQuery(Query query, Status status) {
+    void failQuery(GatewayQuery query, Status status) {
         removeQuery(query);
         sendError(query.id, status);
     }
 
-    private void removeQuery(Query query) {
+    private void removeQuery(GatewayQuery query) {
         query.closeOpenings();
         queriesById.remove(query.id);
         urgentQueries.remove(query);
-        Query last = queries.removeLast();
+        GatewayQuery last = queries.removeLast();
         if (last != query) {
             last.sessionIndex = query.sessionIndex;
             queries.set(last.sessionIndex, last);

@@ -55,9 +55,9 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
     private final Map<Integer, ReadyReplica> replicas = new ConcurrentHashMap<>();
 
     /** Guarded by this, like the following fields, so that every engine learns of each stream exactly once. */
-    private final Map<Subscription, SubscribedZone> subscriptions = new LinkedHashMap<>();
+    private final Map<ZoneSubscription, SubscribedZone> subscriptions = new LinkedHashMap<>();
 
-    private final SetMultimap<Integer, Subscription> streamsByPartition = LinkedHashMultimap.create();
+    private final SetMultimap<Integer, ZoneSubscription> streamsByPartition = LinkedHashMultimap.create();
 
     /** The latest restart of each partition after a failure. */
     private final Map<Integer, Restart> restarts = new HashMap<>();
@@ -240,13 +240,13 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         TaskGuard.scheduleTask(services.pool(), delayNs, () -> requestEngine(partition));
     }
 
-    private synchronized void subscribe(Subscription subscription, ZoneKey key) {
+    private synchronized void subscribe(ZoneSubscription subscription, ZoneKey key) {
         if (!subscription.sender().isClosed()) {
             subscriptions.put(subscription, new SubscribedZone(key, new AtomicReference<>(FilterSet.EMPTY)));
         }
     }
 
-    private synchronized void startStream(Subscription subscription, int partition) {
+    private synchronized void startStream(ZoneSubscription subscription, int partition) {
         if (subscriptions.containsKey(subscription)) {
             streamsByPartition.put(partition, subscription);
             PartitionStreams engine = findEngine(partition);
@@ -258,7 +258,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         }
     }
 
-    private synchronized void stopStream(Subscription subscription, int partition) {
+    private synchronized void stopStream(ZoneSubscription subscription, int partition) {
         ReadyReplica replica = replicas.get(partition);
         if (streamsByPartition.remove(partition, subscription) && replica != null) {
             PartitionStreams engine = replica.engine;
@@ -270,7 +270,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         }
     }
 
-    private synchronized void unsubscribe(Subscription subscription) {
+    private synchronized void unsubscribe(ZoneSubscription subscription) {
         subscriptions.remove(subscription);
         List.copyOf(streamsByPartition.keySet()).forEach(partition -> stopStream(subscription, partition));
     }
@@ -282,11 +282,11 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
                 .forEach(this::unsubscribe);
     }
 
-    private synchronized @Nullable SubscribedZone findZone(Subscription subscription) {
+    private synchronized @Nullable SubscribedZone findZone(ZoneSubscription subscription) {
         return subscriptions.get(subscription);
     }
 
-    private void applyFilters(Subscription subscription, byte[] difference) {
+    private void applyFilters(ZoneSubscription subscription, byte[] difference) {
         SubscribedZone zone = findZone(subscription);
         if (zone != null
                 && zone.filters()
@@ -297,7 +297,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
     }
 
     /** A tick between two epochs seals the last one again, so a refetch takes one round trip and skips no epoch. */
-    private synchronized void requestTicks(Subscription subscription) {
+    private synchronized void requestTicks(ZoneSubscription subscription) {
         replicas.forEach((partition, replica) -> {
             PartitionStreams engine = replica.engine;
             if (engine != null && streamsByPartition.containsEntry(partition, subscription)) {
@@ -306,7 +306,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         });
     }
 
-    private void announceStream(PartitionStreams engine, Subscription subscription) {
+    private void announceStream(PartitionStreams engine, ZoneSubscription subscription) {
         SubscribedZone zone = requireNonNull(subscriptions.get(subscription));
         engine.subscribe(subscription, ++lastId, zone.key(), zone.filters()::get);
     }
@@ -322,10 +322,10 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         public void onNext(SubscriptionCommands commands) {
             commands.getSubscribeList()
                     .forEach(command ->
-                            subscribe(new Subscription(sender, command.getSubscription()), command.getZone()));
-            commands.getUnsubscribeList().forEach(id -> unsubscribe(new Subscription(sender, id)));
+                            subscribe(new ZoneSubscription(sender, command.getSubscription()), command.getZone()));
+            commands.getUnsubscribeList().forEach(id -> unsubscribe(new ZoneSubscription(sender, id)));
             for (StreamRequest request : commands.getRequestsList()) {
-                Subscription subscription = new Subscription(sender, request.getSubscription());
+                ZoneSubscription subscription = new ZoneSubscription(sender, request.getSubscription());
                 if (request.getStops()) {
                     stopStream(subscription, request.getPartition());
                 } else {
@@ -334,13 +334,13 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
             }
             for (FilterDifference filters : commands.getFiltersList()) {
                 applyFilters(
-                        new Subscription(sender, filters.getSubscription()),
+                        new ZoneSubscription(sender, filters.getSubscription()),
                         filters.getDifference().toByteArray());
             }
             for (StreamInventory inventory : commands.getInventoriesList()) {
                 PartitionStreams engine = findEngine(inventory.getPartition());
                 if (engine != null) {
-                    engine.submitInventory(new Subscription(sender, inventory.getSubscription()), inventory);
+                    engine.submitInventory(new ZoneSubscription(sender, inventory.getSubscription()), inventory);
                 }
             }
             if (commands.getRequestsProgress()) {

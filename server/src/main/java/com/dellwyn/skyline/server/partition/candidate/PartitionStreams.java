@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Runs the {@link CandidateSource} of one replica: each closed epoch starts a tick, which seals its entries.
  * A tick that throws leaves the source in an unknown state, so this stops and reports the failure once.
  */
-final class PartitionStreams implements CandidateSource.Sink<Subscription> {
+final class PartitionStreams implements CandidateSource.Sink<ZoneSubscription> {
     /** What all engines of a node share. */
     record Services(
             NodeRuntime runtime,
@@ -63,19 +63,19 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
     private final ScheduledExecutorService pool;
 
     /** Is created by the first tick. */
-    private final Supplier<CandidateSource<Subscription>> source;
+    private final Supplier<CandidateSource<ZoneSubscription>> source;
 
     private final HeapLedger.EngineAccount memory;
     private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
     private final Queue<ClosedEpoch> closedEpochs = new ConcurrentLinkedQueue<>();
-    private final Map<Subscription, Long> streamIds = new LinkedHashMap<>();
+    private final Map<ZoneSubscription, Long> streamIds = new LinkedHashMap<>();
     private final AtomicInteger tickRequestCount = new AtomicInteger();
     private final Consumer<Throwable> failureHandler;
     private final Map<BoundedSender<SealedBatches>, SealedBatches.Builder> messages = new LinkedHashMap<>();
     private final List<Map.Entry<BoundedSender<SealedBatches>, SealedBatches>> sealedMessages = new ArrayList<>();
 
     /** Of the inventories of the current tick. */
-    private final Map<Subscription, Long> maxSnapshotBytes = new HashMap<>();
+    private final Map<ZoneSubscription, Long> maxSnapshotBytes = new HashMap<>();
 
     private final Counter shippedCounter;
     private final Counter filteredCounter;
@@ -196,7 +196,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
         }
     }
 
-    void subscribe(Subscription subscription, long streamId, ZoneKey zone, Supplier<FilterSet> filters) {
+    void subscribe(ZoneSubscription subscription, long streamId, ZoneKey zone, Supplier<FilterSet> filters) {
         submit(() -> {
             source.get().unsubscribe(subscription);
             streamIds.put(subscription, streamId);
@@ -204,7 +204,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
         });
     }
 
-    void unsubscribe(Subscription subscription) {
+    void unsubscribe(ZoneSubscription subscription) {
         submit(() -> {
             streamIds.remove(subscription);
             source.get().unsubscribe(subscription);
@@ -217,7 +217,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
         }
     }
 
-    void submitInventory(Subscription subscription, StreamInventory inventory) {
+    void submitInventory(ZoneSubscription subscription, StreamInventory inventory) {
         submit(() -> {
             if (inventory.getStreamId() != streamIds.getOrDefault(subscription, 0L)) {
                 return;
@@ -233,7 +233,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
 
     @Override
     public void onBatch(
-            Subscription subscription,
+            ZoneSubscription subscription,
             Kind kind,
             long sequence,
             long generation,
@@ -279,7 +279,7 @@ final class PartitionStreams implements CandidateSource.Sink<Subscription> {
         sealedMessages.clear();
     }
 
-    private SealedBatches.Builder obtainMessage(Subscription subscription) {
+    private SealedBatches.Builder obtainMessage(ZoneSubscription subscription) {
         return messages.computeIfAbsent(
                 subscription.sender(),
                 _ -> SealedBatches.newBuilder()

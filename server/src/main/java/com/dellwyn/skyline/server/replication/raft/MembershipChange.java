@@ -68,7 +68,7 @@ final class MembershipChange {
             var unused = newer.result.thenRun(() -> result.complete(null));
         } else {
             result.completeExceptionally(
-                    Failures.createUnknownOutcome("replaced by a change to nodes " + newer.targetNodeIds));
+                    RaftFailures.createUnknownOutcome("replaced by a change to nodes " + newer.targetNodeIds));
         }
     }
 
@@ -88,7 +88,7 @@ final class MembershipChange {
         RaftState state = group.getState();
         if (!group.isLeading() || state.term() != term) {
             result.completeExceptionally(
-                    Failures.createUnknownOutcome("leadership ended during the membership change"));
+                    RaftFailures.createUnknownOutcome("leadership ended during the membership change"));
         } else if (state.committedGroupMembers().getLogIndex()
                         == state.effectiveGroupMembers().getLogIndex()
                 && state.leadershipTransferState() == null) {

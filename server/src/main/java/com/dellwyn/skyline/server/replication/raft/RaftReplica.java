@@ -84,12 +84,12 @@ public final class RaftReplica<R> implements Replica<R> {
     @Override
     public CompletableFuture<R> propose(byte[] command) {
         if (command.length > MAX_COMMAND_BYTES) {
-            return CompletableFuture.failedFuture(Failures.createOverload(
+            return CompletableFuture.failedFuture(RaftFailures.createOverload(
                     "command has " + command.length + " bytes, the limit is " + MAX_COMMAND_BYTES));
         }
         if (host.proposedBytes().addAndGet(command.length) > MAX_PROPOSED_BYTES) {
             host.proposedBytes().addAndGet(-command.length);
-            return CompletableFuture.failedFuture(Failures.createOverload(
+            return CompletableFuture.failedFuture(RaftFailures.createOverload(
                     "over " + MAX_PROPOSED_BYTES + " bytes of commands are pending on node " + host.nodeId()));
         }
         Payload payload = new Payload(Payload.Kind.COMMAND, command);
@@ -98,11 +98,12 @@ public final class RaftReplica<R> implements Replica<R> {
         return submitRequest(result, leader -> {
             String refusal = findWriteRefusal(leader);
             if (membershipChange != null && membershipChange.isPausingWrites()) {
-                result.completeExceptionally(Failures.createNotLeader("group " + groupId + " is promoting a learner"));
+                result.completeExceptionally(
+                        RaftFailures.createNotLeader("group " + groupId + " is promoting a learner"));
             } else if (refusal == null) {
                 forwardOutcome(leader.getNode().replicate(payload), result);
             } else {
-                result.completeExceptionally(Failures.createOverload(refusal));
+                result.completeExceptionally(RaftFailures.createOverload(refusal));
             }
         });
     }
@@ -226,7 +227,7 @@ public final class RaftReplica<R> implements Replica<R> {
                     || (leader.isResponsive(nodeId) && !leader.getComparison().isLagging(nodeId))) {
                 forwardOutcome(leader.getNode().transferLeadership(new NodeEndpoint(nodeId)), result);
             } else {
-                result.completeExceptionally(Failures.createUnknownOutcome(
+                result.completeExceptionally(RaftFailures.createUnknownOutcome(
                         "node " + nodeId + " is not a responsive member of group " + groupId));
             }
         });
@@ -246,7 +247,7 @@ public final class RaftReplica<R> implements Replica<R> {
                     }
                     if (!current.isPaused()
                             || current.getLog().getState().getLastPosition().getTerm() != term) {
-                        throw Failures.createUnknownOutcome("group " + groupId + " has not taken term " + term);
+                        throw RaftFailures.createUnknownOutcome("group " + groupId + " has not taken term " + term);
                     }
                     CompletableFuture<Void> result = new CompletableFuture<>();
                     current.getLog().runWhenSynced(() -> result.complete(null));
@@ -389,7 +390,7 @@ public final class RaftReplica<R> implements Replica<R> {
 
     private <T> CompletableFuture<T> submitRequest(CompletableFuture<T> result, Consumer<RaftGroup> action) {
         if (!host.loop().tryExecute(() -> admitRequest(result, action))) {
-            result.completeExceptionally(Failures.createNotLeader("node " + host.nodeId() + " is shutting down"));
+            result.completeExceptionally(RaftFailures.createNotLeader("node " + host.nodeId() + " is shutting down"));
         }
         return result;
     }
@@ -398,7 +399,7 @@ public final class RaftReplica<R> implements Replica<R> {
         RaftGroup current = group;
         if (current == null || !current.isLeading()) {
             String refusal = host.getWriteAheadLog().getRefusal();
-            result.completeExceptionally(Failures.createNotLeader("node " + host.nodeId() + " does not lead group "
+            result.completeExceptionally(RaftFailures.createNotLeader("node " + host.nodeId() + " does not lead group "
                     + groupId + (refusal == null ? "" : ": " + refusal)));
         } else {
             pendingRequests.add(new PendingRequest(host.loop().getTimeMs(), computeRequestTimeoutMs(current), result));
@@ -432,7 +433,7 @@ public final class RaftReplica<R> implements Replica<R> {
     private static <T> void forwardOutcome(CompletableFuture<Ordered<Object>> source, CompletableFuture<T> result) {
         var unused = source.whenComplete((ordered, error) -> {
             if (error != null) {
-                result.completeExceptionally(Failures.translate(error));
+                result.completeExceptionally(RaftFailures.translate(error));
             } else if (!(ordered.getResult() instanceof StateMachineAdapter.Outcome outcome)) {
                 result.complete(null);
             } else if (outcome.failure() != null) {
@@ -445,7 +446,7 @@ public final class RaftReplica<R> implements Replica<R> {
 
     private void failRequest(PendingRequest request, String cause) {
         if (!request.result().isDone()) {
-            request.result().completeExceptionally(Failures.createUnknownOutcome("group " + groupId + " " + cause));
+            request.result().completeExceptionally(RaftFailures.createUnknownOutcome("group " + groupId + " " + cause));
         }
     }
 }

@@ -58,11 +58,12 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
         SnapshotSender sender = new SnapshotSender((ServerCallStreamObserver<RaftSnapshotPart>) responses);
         RaftReplica<?> replica = replicas.get(request.getGroupId());
         if (replica == null) {
-            responses.onError(Failures.createNotLeader("group " + request.getGroupId() + " is not open on this node"));
+            responses.onError(
+                    RaftFailures.createNotLeader("group " + request.getGroupId() + " is not open on this node"));
             return;
         }
         var unused = replica.readSnapshot().thenAccept(sender::sendSnapshot).exceptionally(error -> {
-            responses.onError(Failures.translate(error));
+            responses.onError(RaftFailures.translate(error));
             return null;
         });
     }

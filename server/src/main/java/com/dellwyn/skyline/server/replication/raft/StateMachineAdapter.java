@@ -80,11 +80,12 @@ final class StateMachineAdapter implements io.microraft.statemachine.StateMachin
             return new Outcome(stateMachine.apply(index, command), null);
         } catch (RuntimeException e) {
             LOG.error("Group {} failed to apply the command at index {}", group.getId(), index, e);
-            return new Outcome(null, Failures.createUnknownOutcome("the command at index " + index + " failed: " + e));
+            return new Outcome(
+                    null, RaftFailures.createUnknownOutcome("the command at index " + index + " failed: " + e));
         }
     }
 
     private static Outcome createStoppedOutcome() {
-        return new Outcome(null, Failures.createUnknownOutcome("the replica has stopped"));
+        return new Outcome(null, RaftFailures.createUnknownOutcome("the replica has stopped"));
     }
 }

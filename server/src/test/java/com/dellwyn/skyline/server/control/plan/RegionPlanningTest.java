@@ -77,7 +77,7 @@ final class RegionPlanningTest {
                         new Position(random.nextGaussian(47.6, 0.2), random.nextGaussian(-122.3, 0.2)).project(), 150))
                 .limit(500);
         Samples trucks = new Samples(Stream.concat(fleet.stream(), port).toList());
-        History history = new History();
+        PlanHistory history = new PlanHistory();
         ClusterState state = RegionPlanner.planRegions(
                 new SimulatedCluster(1, createMembers(3), 40).state, new Samples(fleet), 2, history);
         KdTree before = KdTree.decode(state.getRegionsList());
@@ -112,7 +112,7 @@ final class RegionPlanningTest {
                         .clearGrowth()
                         .build(),
                 trucks,
-                new History()));
+                new PlanHistory()));
 
         assertThat(Arrays.stream(RegionPlanner.countTrucks(
                         KdTree.decode(after.getState().getRegionsList()), partitionCount, trucks)))

@@ -8,5 +8,5 @@ import org.jspecify.annotations.Nullable;
  * @param slots the zone's slots that changed, each once
  * @param trucks for each of {@code slots} its candidate, or null. A slot that holds a truck before and after keeps its id.
  */
-@SuppressWarnings("ArrayRecordComponent") // Entries are never compared or modified.
-public record ZoneLogEntry(long[] cut, int[] slots, byte[] @Nullable [] trucks) {}
+@SuppressWarnings("ArrayRecordComponent") // Instances are never compared or modified.
+public record CutChanges(long[] cut, int[] slots, byte[] @Nullable [] trucks) {}

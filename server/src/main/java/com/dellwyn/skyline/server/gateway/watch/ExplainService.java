@@ -19,14 +19,14 @@ import java.util.List;
  * Evaluates one truck for one query. A coordinator may have pruned the truck, so its record is read before and after
  * the evaluation: equal versions prove that the record is the truck's state at the evaluation's cut.
  */
-final class Explainer {
+final class ExplainService {
     private static final int MAX_ATTEMPT_COUNT = 10;
     private static final long COORDINATOR_TIMEOUT_SECONDS = 10;
 
     private final Fleet fleet;
     private final WatchServices services;
 
-    Explainer(Fleet fleet, WatchServices services) {
+    ExplainService(Fleet fleet, WatchServices services) {
         this.fleet = fleet;
         this.services = services;
     }

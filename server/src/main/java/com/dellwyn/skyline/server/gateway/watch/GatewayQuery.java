@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * answer. Its first delta is withheld until its cut and revision cover what the client holds, so neither ever decreases.
  * Only the source advances the client, so the answer that a new source resumes from cannot change meanwhile.
  */
-final class Query {
+final class GatewayQuery {
     /** How long a first answer may wait for a fresh cut. */
     private static final long FIRST_ANSWER_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
@@ -110,7 +110,7 @@ final class Query {
     private long sentNanos;
 
     /** The first answer is never below {@code minCut}, and waits a bounded time for {@code preferredFirstCut}. */
-    Query(WatchSession session, String id, QueryDefinition definition, Cut minCut, Cut preferredFirstCut) {
+    GatewayQuery(WatchSession session, String id, QueryDefinition definition, Cut minCut, Cut preferredFirstCut) {
         this.session = session;
         this.id = id;
         this.definition = definition;

@@ -8,8 +8,8 @@ import io.microraft.exception.NotLeaderException;
 import java.util.concurrent.CompletionException;
 
 /** The statuses with which the futures of a {@link Replica} fail. */
-final class Failures {
-    private Failures() {}
+final class RaftFailures {
+    private RaftFailures() {}
 
     static StatusRuntimeException createNotLeader(String description) {
         return Status.FAILED_PRECONDITION.withDescription(description).asRuntimeException();

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** What a planner remembers between rounds, for hysteresis. Losing it only delays or repeats a decision. */
-final class History {
+final class PlanHistory {
     /**
      * The division of a hot zone that produced a zone.
      *

@@ -4,4 +4,4 @@ import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 
 /** A zone's subscription to this node, by the stream of its coordinator and the coordinator's number for it. */
-record Subscription(BoundedSender<SealedBatches> sender, long id) {}
+record ZoneSubscription(BoundedSender<SealedBatches> sender, long id) {}

@@ -16,8 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Answers "why not this truck?" from the candidates of a zone. */
-public final class Explainer {
-    private Explainer() {}
+public final class ZoneExplainer {
+    private ZoneExplainer() {}
 
     public static ExplainResponse explainRecord(Zone zone, List<Long> cut, ExplainRecordRequest request) {
         QueryParameters parameters = GatewayQueries.toParameters(request.getSpec());
