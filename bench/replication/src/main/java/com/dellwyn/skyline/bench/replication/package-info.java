@@ -1,2 +1,2 @@
-/** A benchmark of the replication layer alone, with a state machine that only counts. See docs/dev/replication.md. */
+/** A benchmark of the replication layer alone, with a state machine that only hashes. See docs/dev/replication.md. */
 package com.dellwyn.skyline.bench.replication;
