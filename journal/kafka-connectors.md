@@ -14,7 +14,7 @@ The cluster gives such an update the current time, so a second delivery undoes l
 | The record's timestamp | `ConnectorsTest` fails: a tie keeps the stored value, so the second record of a truck within a millisecond is lost. |
 | That, plus 1 ms for each collision | 5 of the 11 cases of `PartitionProgressTest` fail: a commit between two colliding records makes the next task give the second the first one's time. |
 | That, and no commit within such a run, unless it has been idle for 10 s | Chosen first, so that an idle topic shows no lag. It loses a record whose timestamp ties across 10 s of silence and a restart, as `restartAfterAnIdleTimeLosesNoRecordWithAnEqualTimestamp` showed. Documenting that was no fix. |
-| **That, and no commit at all until a later timestamp arrives** | Passes. An idle topic shows its last 2 s of records without a time as consumer lag. |
+| **That, and no commit at all until a later timestamp arrives** | Passes, but see [ties with a closed run](#ties-with-a-closed-run). An idle topic shows its last 2 s of records without a time as consumer lag. |
 | Commit when idle, and read the last records again at a start | Not built. A task can neither seek by time nor read a commit's metadata, so it cannot know how far to go back. |
 
 The first version kept one run per truck, and let a record with a lower timestamp bypass it. The independent check found that two producers then lose a record:
@@ -22,6 +22,28 @@ The first version kept one run per truck, and let a record with a lower timestam
 
 Once no idle time settled a run, only records without a time closed one. In a topic of timed updates, one null value then held the commit until the next one,
 and 5,000,000 later records kept 200 MB of entries. Every record's timestamp now closes runs.
+
+### Ties with a closed run
+
+A run closed once another timestamp was 2 s away. The independent check then lost the third record of A at 10,000, B at 13,000 or 7,000, and A at 10,000.
+The root is that a new task cannot tell a new tie from a repeated delivery: both get `applied: false`. Only the last option was built.
+
+| option | verdict |
+| --- | --- |
+| Send a record that did not apply again, 1 ms later | Loses a third equal timestamp. |
+| Send a late record that did not apply to the dead-letter topic | With one lagging producer, each restart reports every record that is delivered again, or fails the task. |
+| Require `observed_at_ms` or `LogAppendTime` | Refuses a plain record in a default topic. |
+| The cluster lets the later update win a tie | A repeated delivery, or a dead task's last request, takes the truck back. |
+| Store each truck's last offset in the cluster | Complete, but 12 bytes and a format change for every truck of every user. |
+| Raise each time to the partition's highest timestamp | An old backlog counts as current, and one fast clock makes a removal outlast the truck's return. |
+| **Add 1% of a record's lateness beyond 2 s** | A later tie is later still, so it wins without any memory of the first. |
+
+A run now closes by timestamps alone, once that gain exceeds its own, and the two rules about arrival times are gone. The lateness is counted from the highest timestamp,
+which a new task must know, so the sink commits only offsets of records that raised it. **That costs every topic a consumer lag of at least one record per partition,** also if all its records have times.
+Keeping it only where a task had seen a record without a time would lose a tie after two restarts. A truck's 250 records in one millisecond delay the commit by 27 s,
+so the kill test's closing records are now 240 s ahead instead of 30. The test of a timed record expects one committed record instead of two.
+
+The two sequences above failed before the change. Without the gain, 12 of the 27 cases fail; with commits at any offset, 2 do. The two model tests also kept their promises on 60 seeds each.
 
 The sink never waits for a result in `put`. Every update has a time, so retries need no order. Committing the consumed offsets, which is the default of `preCommit`, fails `ConnectorsTest` too.
 

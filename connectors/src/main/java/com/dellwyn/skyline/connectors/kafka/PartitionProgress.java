@@ -1,135 +1,102 @@
 package com.dellwyn.skyline.connectors.kafka;
 
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.TreeMap;
+import org.apache.kafka.connect.errors.DataException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns times to the records of one topic partition that have none, and finds the offset that may be committed.
+ * Finds the offset of one topic partition that may be committed.
  *
- * <p>A record's time is its timestamp, so a record that is delivered again changes nothing. A record whose timestamp
- * equals the time of an earlier record of its truck, or is just below it, would lose to that one. It joins that record's <i>run</i>
- * instead, in which each record gets 1 ms more than the last.
- *
- * <p>Invariant: no commit separates an unacknowledged record from the start of its run, so that a new task assigns it the same time.
- * Later records can still join a run, so its offsets are also withheld until another timestamp closes it. No idle time does.
+ * <p>Invariant: a task that starts at that offset assigns every unfinished or future record the same time as this one. So the offset
+ * is that of a record that raised the {@link RecordClock}'s watermark, and no run that is open or has an unfinished record starts
+ * before it. No idle time releases an offset, because the next record can have any timestamp.
  */
 final class PartitionProgress {
-    /** For how long a run stays open, both since the arrival of its last record and by the timestamps of later ones. */
-    private static final long OPEN_RUN_MS = 2_000;
+    /** The cluster refuses times that are further ahead. */
+    private static final long MAX_FUTURE_MS = 300_000;
 
-    private static final class Run {
-        final String truckId;
-        final long firstTimeMs;
-        long lastTimeMs;
-        long arrivalMs;
-        int pendingCount;
-        boolean closed;
+    /** The records from one that raised the watermark until the next. */
+    private static final class Segment {
+        final long firstOffset;
 
-        Run(String truckId, long timestampMs) {
-            this.truckId = truckId;
-            firstTimeMs = timestampMs;
-            lastTimeMs = timestampMs - 1;
+        /** The unfinished records, and the unsettled runs that start here. */
+        int referenceCount;
+
+        Segment(long firstOffset) {
+            this.firstOffset = firstOffset;
         }
 
-        boolean isSettled() {
-            return pendingCount == 0 && closed;
+        Runnable acquire() {
+            referenceCount++;
+            return () -> referenceCount--;
         }
     }
 
     /** A record whose offset cannot be committed yet. */
-    static final class Entry {
-        private final long offset;
-        private @Nullable Run run;
-        private boolean finished;
+    final class Entry {
+        private final Segment segment = segments.getLast();
+        private final @Nullable Long timestampMs;
+        private final boolean isInFuture;
+        private RecordClock.@Nullable Run run;
 
-        private Entry(long offset) {
-            this.offset = offset;
+        private Entry(@Nullable Long timestampMs, boolean isInFuture) {
+            this.timestampMs = timestampMs;
+            this.isInFuture = isInFuture;
+            segment.referenceCount++;
+        }
+
+        /** Returns the record's {@code observed_at_ms}. Call it before the next record is added. */
+        long assignTimeMs(String truckId) {
+            if (timestampMs == null) {
+                throw new DataException("the record has neither observed_at_ms nor a timestamp");
+            }
+            if (isInFuture) {
+                throw new DataException(
+                        "the record has no observed_at_ms, and its timestamp %d is over %d ms ahead of the worker's clock"
+                                .formatted(timestampMs, MAX_FUTURE_MS));
+            }
+            run = clock.addToRun(truckId, timestampMs, segment::acquire);
+            return run.getLastTimeMs();
         }
 
         /** Call it once, when the record is acknowledged or reported as bad. */
         void markFinished() {
-            finished = true;
+            segment.referenceCount--;
             if (run != null) {
-                run.pendingCount--;
+                run.release();
             }
         }
     }
 
-    private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-
-    /** In the order of their last records. */
-    private final Set<Run> openRuns = new LinkedHashSet<>();
-
-    /** Each truck's open runs, by their first times. */
-    private final Map<String, NavigableMap<Long, Run>> runsByTruckId = new HashMap<>();
-
+    private final RecordClock clock = new RecordClock();
+    private final ArrayDeque<Segment> segments = new ArrayDeque<>();
     private long lastOffset = -1;
-    private long lastTimestampMs;
 
     boolean hasReceived(long offset) {
         return offset <= lastOffset;
     }
 
-    /** The timestamp of every record can close runs, also if the record has its own time or is invalid. */
-    Entry addRecord(long offset, @Nullable Long timestampMs) {
-        var entry = new Entry(offset);
-        entries.add(entry);
+    /** Every record can raise the watermark, also if it has its own time or is invalid. {@code nowMs} is a Unix time. */
+    Entry addRecord(long offset, @Nullable Long timestampMs, long nowMs) {
         lastOffset = offset;
-        if (timestampMs != null) {
-            lastTimestampMs = timestampMs;
+        boolean isInFuture = timestampMs != null && timestampMs > nowMs + MAX_FUTURE_MS;
+        boolean raisesWatermark = timestampMs != null && !isInFuture && clock.advanceWatermark(timestampMs);
+        if (raisesWatermark || !clock.hasWatermark()) {
+            segments.add(new Segment(offset));
+            removeSettledSegments();
         }
-        return entry;
+        return new Entry(timestampMs, isInFuture);
     }
 
-    /** Returns the {@code observed_at_ms} of the last added record. {@code nowMs} is a monotonic time. */
-    long assignTimeMs(String truckId, long timestampMs, long nowMs) {
-        NavigableMap<Long, Run> runs = runsByTruckId.computeIfAbsent(truckId, unused -> new TreeMap<>());
-        Map.Entry<Long, Run> latest = runs.floorEntry(timestampMs + OPEN_RUN_MS);
-        Run run = latest == null || timestampMs > latest.getValue().lastTimeMs
-                ? new Run(truckId, timestampMs)
-                : latest.getValue();
-        runs.put(run.firstTimeMs, run);
-        openRuns.remove(run);
-        openRuns.add(run);
-        run.arrivalMs = nowMs;
-        run.pendingCount++;
-        entries.getLast().run = run;
-        return ++run.lastTimeMs;
+    /** Returns the first offset that a new task must read again. At least one record must have been added. */
+    long findRestartOffset() {
+        removeSettledSegments();
+        return segments.element().firstOffset;
     }
 
-    /** Returns the first offset that a new task must read again, if there is one. */
-    OptionalLong findFirstUnsettledOffset(long nowMs) {
-        closeRuns(nowMs);
-        for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
-            if (!entry.finished || (entry.run != null && !entry.run.isSettled())) {
-                return OptionalLong.of(entry.offset);
-            }
-            entries.remove();
-        }
-        return OptionalLong.empty();
-    }
-
-    private void closeRuns(long nowMs) {
-        for (Iterator<Run> runs = openRuns.iterator(); runs.hasNext(); ) {
-            Run run = runs.next();
-            long distanceMs = Math.max(lastTimestampMs - run.lastTimeMs, run.firstTimeMs - lastTimestampMs);
-            if (nowMs - run.arrivalMs <= OPEN_RUN_MS || distanceMs <= OPEN_RUN_MS) {
-                return;
-            }
-            run.closed = true;
-            runs.remove();
-            runsByTruckId.computeIfPresent(run.truckId, (truckId, truckRuns) -> {
-                truckRuns.remove(run.firstTimeMs);
-                return truckRuns.isEmpty() ? null : truckRuns;
-            });
+    private void removeSettledSegments() {
+        while (segments.size() > 1 && segments.element().referenceCount == 0) {
+            segments.remove();
         }
     }
 }

@@ -71,17 +71,15 @@ public final class SkylineSinkTask extends SinkTask {
         if (!records.isEmpty()) {
             awaitCapacity();
         }
-        long nowMs = getMonotonicTimeMs();
+        long nowMs = System.currentTimeMillis();
         records.forEach(record -> submitRecord(record, nowMs));
-        progressByPartition.values().forEach(progress -> progress.findFirstUnsettledOffset(nowMs));
     }
 
     @Override
     public Map<TopicPartition, OffsetAndMetadata> preCommit(Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(consumedOffsets);
-        long nowMs = getMonotonicTimeMs();
-        progressByPartition.forEach((partition, progress) -> progress.findFirstUnsettledOffset(nowMs)
-                .ifPresent(offset -> offsets.replace(partition, new OffsetAndMetadata(offset))));
+        progressByPartition.forEach((partition, progress) ->
+                offsets.replace(partition, new OffsetAndMetadata(progress.findRestartOffset())));
         return offsets;
     }
 
@@ -104,12 +102,12 @@ public final class SkylineSinkTask extends SinkTask {
         PartitionProgress progress = progressByPartition.compute(
                 new TopicPartition(record.originalTopic(), record.originalKafkaPartition()),
                 (partition, known) -> known == null || known.hasReceived(offset) ? new PartitionProgress() : known);
-        PartitionProgress.Entry entry = progress.addRecord(offset, record.timestamp());
+        PartitionProgress.Entry entry = progress.addRecord(offset, record.timestamp(), nowMs);
         Update update;
         try {
             update = UpdateDecoder.decodeUpdate(record.key(), record.value());
             if (!update.hasObservedAtMs()) {
-                long timeMs = progress.assignTimeMs(update.getTruckId(), getTimestampMs(record), nowMs);
+                long timeMs = entry.assignTimeMs(update.getTruckId());
                 update = update.toBuilder().setObservedAtMs(timeMs).build();
             }
         } catch (DataException e) {
@@ -117,14 +115,6 @@ public final class SkylineSinkTask extends SinkTask {
             return;
         }
         submitUpdate(new Submission(record, update, entry));
-    }
-
-    private static long getTimestampMs(SinkRecord record) {
-        Long timestampMs = record.timestamp();
-        if (timestampMs == null) {
-            throw new DataException("the record has neither observed_at_ms nor a timestamp");
-        }
-        return timestampMs;
     }
 
     private void submitUpdate(Submission submission) {

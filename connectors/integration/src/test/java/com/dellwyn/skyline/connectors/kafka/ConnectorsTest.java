@@ -86,7 +86,7 @@ final class ConnectorsTest extends DeploymentFixture {
 
             // Only a later timestamp lets the sink commit a record without a time. These are the only ones left.
             for (int partition = 0; partition < 3; partition++) {
-                long timestampMs = System.currentTimeMillis() + 30_000;
+                long timestampMs = System.currentTimeMillis() + 240_000;
                 producer.send(new ProducerRecord<>(
                                 "truck-updates", partition, timestampMs, "absent" + partition, (String) null))
                         .get();
@@ -123,8 +123,43 @@ final class ConnectorsTest extends DeploymentFixture {
                     .get();
         }
 
-        waitUntilAsserted(() -> assertThat(kafka.countCommittedRecords("timed")).isEqualTo(2));
+        // The record with the highest timestamp stays uncommitted.
+        waitUntilAsserted(() -> assertThat(kafka.countCommittedRecords("timed")).isEqualTo(1));
         kafka.callUntilAccepted("DELETE", "/connectors/timed", "");
+    }
+
+    @Test
+    void lateRecordWithTheTimestampOfACommittedOneAppliesAfterARestart() throws Exception {
+        kafka.createConnector("late", createSinkConfig("late"));
+        long nowMs = System.currentTimeMillis();
+        try (KafkaProducer<String, String> producer = kafka.createProducer()) {
+            producer.send(new ProducerRecord<>(
+                            "late",
+                            0,
+                            nowMs - 3_000,
+                            "late",
+                            createFullUpdate("late").toString()))
+                    .get();
+            producer.send(new ProducerRecord<>("late", 0, nowMs, "punctual", (String) null))
+                    .get();
+            waitUntilAsserted(
+                    () -> assertThat(kafka.countCommittedRecords("late")).isEqualTo(1));
+            kafka.callUntilAccepted("POST", "/connectors/late/tasks/0/restart", "");
+            producer.send(new ProducerRecord<>(
+                            "late",
+                            0,
+                            nowMs - 3_000,
+                            "late",
+                            createRepricing("late").toString()))
+                    .get();
+            waitUntilAsserted(() -> assertThat(readStoredPrices()).containsEntry("late", lastPrice));
+
+            // The tests share the cluster.
+            producer.send(new ProducerRecord<>("late", 0, nowMs, "late", (String) null))
+                    .get();
+            waitUntilAsserted(() -> assertThat(readStoredPrices()).doesNotContainKey("late"));
+        }
+        kafka.callUntilAccepted("DELETE", "/connectors/late", "");
     }
 
     @Test
