@@ -51,6 +51,9 @@ final class LoadOptions {
     @Option(names = "--warmup", paramLabel = "SECONDS", description = "Load before the measured time. Default: 15.")
     double warmupSeconds = 15;
 
+    @Option(names = "--progress-interval", paramLabel = "SECONDS", description = "Between progress lines. Default: 5.")
+    double progressSeconds = 5;
+
     @Option(
             names = "--rate-factors",
             paramLabel = "X",
@@ -163,7 +166,8 @@ final class LoadOptions {
                 verifiesFromFeed || workload.getHoldsPerSecond() > 0,
                 requireInRange("--one-shot-rate", oneShotsPerSecond, 0, 10_000),
                 parseName("--role", roleName, DriverRole.values()),
-                new RateSteps(rateFactors, toDuration(warmupSeconds)));
+                new RateSteps(rateFactors, toDuration(warmupSeconds)),
+                toDuration(requireInRange("--progress-interval", progressSeconds, 1, MAX_SECONDS)));
     }
 
     /** Returns the time in the start file once it has one, or at once the time of --start-at or null without one. */

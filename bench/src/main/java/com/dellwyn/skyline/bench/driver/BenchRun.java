@@ -99,7 +99,8 @@ public final class BenchRun implements AutoCloseable {
         Timeline timeline = createTimeline(startTime);
         var newQueries = new NewQueryLoad(workload, timeline, events);
         var holds = new HoldLoad(client, timeline, events);
-        var sampler = new ProgressSampler(timeline, workload.shardIndex() == 0 ? monitor : null, queries, log);
+        var sampler = new ProgressSampler(
+                timeline, settings.progressInterval(), workload.shardIndex() == 0 ? monitor : null, queries, log);
         try (Scheduler scheduler = new Scheduler(timeline)) {
             queries.startMoves(scheduler, timeline);
             updates.startStream(scheduler, timeline);

@@ -27,6 +27,7 @@ final class DrivenQuery implements Transport.SelectiveListener {
 
     private final ResetClassifier resets = new ResetClassifier();
     private boolean hasBeenReset;
+    private volatile int resetCount;
     private @Nullable Timeline timeline;
     private long[] cut = {};
     private int revision = 1;
@@ -58,6 +59,11 @@ final class DrivenQuery implements Transport.SelectiveListener {
     /** Returns whether the query includes {@code minCut}, and has no pending move from before {@code endNanos}. */
     synchronized boolean hasCaughtUp(long[] minCut, long endNanos) {
         return Cuts.includesCut(cut, minCut) && (pendingMoveNanos.isEmpty() || pendingMoveNanos.element() >= endNanos);
+    }
+
+    /** Returns the resets that neither the subscription nor a move has caused. */
+    int getResetCount() {
+        return resetCount;
     }
 
     synchronized long[] getCut() {
@@ -119,6 +125,9 @@ final class DrivenQuery implements Transport.SelectiveListener {
                             .formatted(index, revision, Arrays.toString(cut), newRevision, Arrays.toString(newCut)));
         }
         boolean isReset = resets.classifyEntry(answer.getReset(), newRevision) == ResetClassifier.Outcome.RESET;
+        if (isReset) {
+            resetCount = Math.incrementExact(resetCount);
+        }
         if (isReset && !hasBeenReset && timeline != null && timeline.measured().containsTime(System.nanoTime())) {
             hasBeenReset = true;
             events.recordEvent(Figure.QUERIES_RESET, () -> "query %d needed a reset".formatted(index));

@@ -13,18 +13,27 @@ import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** Samples resource use through a window, and logs a progress line every 5 seconds. */
+/** Samples resource use through a window, and logs a progress line at each interval. */
 final class ProgressSampler {
-    private static final long INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+    /** A scrape costs the servers CPU time, and blocks while a node is silent. */
+    private static final long MIN_SCRAPE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final Timeline timeline;
+    private final long intervalNanos;
     private final @Nullable ClusterMonitor monitor;
     private final QueryLoad queries;
     private final Consumer<String> log;
+    private long loggedResetCount;
 
     /** With a null {@code monitor}, the figures of the servers are omitted. */
-    ProgressSampler(Timeline timeline, @Nullable ClusterMonitor monitor, QueryLoad queries, Consumer<String> log) {
+    ProgressSampler(
+            Timeline timeline,
+            Duration interval,
+            @Nullable ClusterMonitor monitor,
+            QueryLoad queries,
+            Consumer<String> log) {
         this.timeline = timeline;
+        intervalNanos = interval.toNanos();
         this.monitor = monitor;
         this.queries = queries;
         this.log = log;
@@ -41,12 +50,16 @@ final class ProgressSampler {
         }
         Usage previous = first;
         long byteCount = firstByteCount;
+        long scrapeNanos = window.getStartNanos();
         for (long dueNanos = window.getStartNanos(); dueNanos < window.getEndNanos(); ) {
-            dueNanos = Math.min(dueNanos + INTERVAL_NANOS, window.getEndNanos());
+            dueNanos = Math.min(dueNanos + intervalNanos, window.getEndNanos());
             TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
             byteCount = queries.getReceivedByteCount();
             Usage current = Usage.measure(window);
-            logProgress(label, window, previous, current);
+            boolean scrapesMetrics =
+                    dueNanos - scrapeNanos >= MIN_SCRAPE_INTERVAL_NANOS || dueNanos == window.getEndNanos();
+            scrapeNanos = scrapesMetrics ? dueNanos : scrapeNanos;
+            logProgress(label, window, previous, current, scrapesMetrics);
             previous = current;
         }
         Map<Figure, Double> figures = new EnumMap<>(Figure.class);
@@ -58,14 +71,15 @@ final class ProgressSampler {
         return figures;
     }
 
-    private void logProgress(String label, Measurement window, Usage previous, Usage current) {
+    private void logProgress(String label, Measurement window, Usage previous, Usage current, boolean scrapesMetrics) {
+        long resetCount = queries.getResetCount();
         queries.observeCuts(window.getFreshness());
         Histogram endToEnd = timeline.takeInterval(Latency.END_TO_END);
         Histogram freshness = window.getRecorder(Latency.FRESHNESS).takeInterval();
         log.accept(String.format(
                 Locale.ROOT,
                 "%s %3.0f s: %.0f updates/s | end-to-end p50 %s p99 %s max %d ms | freshness p50 %s p99 %s max %d ms"
-                        + " | p99 ack %s move %s lag %s ms | cores server %s driver %.1f",
+                        + " | p99 ack %s move %s lag %s ms | cores server %s driver %.1f | resets %d",
                 label,
                 (current.nanos - window.getStartNanos()) / 1e9,
                 (current.acknowledgedCount - previous.acknowledgedCount) * 1e9 / (current.nanos - previous.nanos),
@@ -78,8 +92,10 @@ final class ProgressSampler {
                 takeP99Millis(Latency.ACK),
                 takeP99Millis(Latency.MOVE),
                 takeP99Millis(Latency.DRIVER_LAG),
-                monitor == null ? "-" : String.format(Locale.ROOT, "%.1f", monitor.sampleMetrics()),
-                current.getCoresSince(previous)));
+                monitor == null || !scrapesMetrics ? "-" : String.format(Locale.ROOT, "%.1f", monitor.sampleMetrics()),
+                current.getCoresSince(previous),
+                resetCount - loggedResetCount));
+        loggedResetCount = resetCount;
     }
 
     private String takeP99Millis(Latency latency) {

@@ -130,6 +130,10 @@ final class QueryLoad {
         return connections;
     }
 
+    long getResetCount() {
+        return queries.stream().mapToLong(DrivenQuery::getResetCount).sum();
+    }
+
     long getReceivedByteCount() {
         return connections.stream()
                 .mapToLong(Transport.Connection::getReceivedByteCount)

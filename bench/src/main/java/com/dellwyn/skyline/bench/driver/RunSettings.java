@@ -29,7 +29,8 @@ public record RunSettings(
         boolean verifiesFromFeed,
         double oneShotsPerSecond,
         DriverRole role,
-        RateSteps rates) {
+        RateSteps rates,
+        Duration progressInterval) {
     private static final double SAMPLED_UPDATES_PER_SECOND = 200;
     private static final Duration START_MARGIN = Duration.ofMillis(200);
 
