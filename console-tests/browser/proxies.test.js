@@ -1,15 +1,13 @@
 // Runs the console and the JavaScript client behind the configurations of deploy/proxies.
-/** @import {AddressInfo} from "node:net" */
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { chmodSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { SkylineClient } from "../../clients/javascript/skyline-client/index.js";
 import { TIMEOUT_MS, VIEWPORT, launchBrowser, waitForTrucks, waitUntilEqual } from "../support/browser.js";
 import { Cluster, createTemporaryDirectory } from "../support/cluster.js";
+import { findFreePortPair } from "../support/ports.js";
 
 const cluster = new Cluster();
 const directory = createTemporaryDirectory();
@@ -25,17 +23,9 @@ after(async () => {
   rmSync(directory, { recursive: true });
 });
 
-async function findFreePort() {
-  const server = createServer();
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  const { port } = /** @type {AddressInfo} */ (server.address());
-  await once(server.close(), "close");
-  return port;
-}
-
 /** @param {"nginx.conf" | "haproxy.cfg"} fileName */
 async function startProxy(fileName) {
-  const ports = [await findFreePort(), await findFreePort()];
+  const ports = await findFreePortPair(7800);
   const text = readFileSync(new URL(`../../deploy/proxies/${fileName}`, import.meta.url), "utf8")
     .replace(/127\.0\.0\.1:808([01])/g, (_, index) => `127.0.0.1:${ports[index]}`)
     .replace(/127\.0\.0\.1:740([0-2])\b/g, (_, index) => new URL(cluster.nodes[index].url).host);

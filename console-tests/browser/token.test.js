@@ -1,25 +1,16 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 import { BROWSER_NAMES, TIMEOUT_MS, launchBrowser, waitForText, waitUntilEqual } from "../support/browser.js";
 import { LAUNCHER, createTemporaryDirectory, runSkyline } from "../support/cluster.js";
-
-/** @param {number} count */
-async function findFreeAddresses(count) {
-  const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
-  await Promise.all(servers.map((server) => once(server, "listening")));
-  const ports = servers.map((server) => /** @type {import("node:net").AddressInfo} */ (server.address()).port);
-  await Promise.all(servers.map((server) => once(server.close(), "close")));
-  return ports.map((port) => `127.0.0.1:${port}`);
-}
+import { findFreePortPair } from "../support/ports.js";
 
 test("asks for a token when the gateway requires one, and says that the cluster is empty", async (context) => {
   const directory = createTemporaryDirectory();
   await runSkyline("credentials", "--dir", join(directory, "security"));
-  const [public_address, peer_address] = await findFreeAddresses(2);
+  const [public_address, peer_address] = (await findFreePortPair(7700)).map((port) => `127.0.0.1:${port}`);
   const config = { node_id: 1, data_dir: "data", security_dir: "security", partition_count: 1, heap_mb: 512 };
   writeFileSync(join(directory, "node.json"), JSON.stringify({ ...config, public_address, peer_address }));
   const node = spawn(LAUNCHER, ["node", "--config", join(directory, "node.json")], { stdio: "ignore" });

@@ -6,6 +6,7 @@ import contextlib
 import itertools
 import json
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -27,11 +28,15 @@ DEPLOY = Path(__file__).resolve().parent.parent
 SKYLINE = str(DEPLOY.parent / "bin/skyline")
 QUERY: Query = {"pickup": {"lat": 41.88, "lon": -87.63}, "threshold": 0.3}
 TIMEOUT_SECONDS = 180
+# Neither local clusters nor the kernel assign these, so none is taken before its server starts.
+CANDIDATE_PORTS = iter(range(random.randrange(8400, 8900), 9000))
 
 
 def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return int(server.getsockname()[1])
+    for port in CANDIDATE_PORTS:
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
+    raise RuntimeError("no port below 9000 is free")
 
 
 def fetch_text(url: str) -> str:

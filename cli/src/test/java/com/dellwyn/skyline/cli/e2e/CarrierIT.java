@@ -14,6 +14,7 @@ import com.dellwyn.skyline.client.ClientOptions;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.client.StandingQuery;
 import com.dellwyn.skyline.client.Watcher;
+import com.dellwyn.skyline.server.launch.LoopbackPorts;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -25,8 +26,6 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,16 +98,13 @@ final class CarrierIT {
                 .startSkyline("credentials", "--dir", directory.resolve("secrets"))
                 .awaitSuccess();
         Path config = directory.resolve("node.json");
-        String url;
-        try (var publicSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                var peerSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            url = "https://127.0.0.1:" + publicSocket.getLocalPort();
-            Files.writeString(config, """
-                    {"node_id": 1, "data_dir": "data", "security_dir": "secrets", "partition_count": 2, "heap_mb": 512,
-                     "public_address": "127.0.0.1:%d", "peer_address": "127.0.0.1:%d",
-                     "jwt": {"issuer": "test", "audience": "skyline", "jwks_file": "jwks.json"}}
-                    """.formatted(publicSocket.getLocalPort(), peerSocket.getLocalPort()));
-        }
+        int publicPort = LoopbackPorts.findFreeRange(2);
+        String url = "https://127.0.0.1:" + publicPort;
+        Files.writeString(config, """
+                {"node_id": 1, "data_dir": "data", "security_dir": "secrets", "partition_count": 2, "heap_mb": 512,
+                 "public_address": "127.0.0.1:%d", "peer_address": "127.0.0.1:%d",
+                 "jwt": {"issuer": "test", "audience": "skyline", "jwks_file": "jwks.json"}}
+                """.formatted(publicPort, publicPort + 1));
         try (Program _ = distribution.startSkyline("node", "--config", config);
                 SkylineClient admin = openClient(url, key, "root", "admin");
                 SkylineClient acme = openClient(url, key, "acme", "carrier hold");

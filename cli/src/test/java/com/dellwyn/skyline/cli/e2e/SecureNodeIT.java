@@ -2,9 +2,8 @@ package com.dellwyn.skyline.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.server.launch.LoopbackPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Order;
@@ -18,16 +17,13 @@ final class SecureNodeIT {
     @Test
     void nodeServesOnlyClientsWithItsCredentials(Distribution distribution) throws IOException {
         distribution.startSkyline("credentials", "--dir", "secrets").awaitSuccess();
-        String publicAddress;
         Path config = distribution.directory.resolve("node.json");
-        try (var publicSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                var peerSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            publicAddress = "127.0.0.1:" + publicSocket.getLocalPort();
-            Files.writeString(config, """
-                    {"node_id": 1, "data_dir": "secure-node", "security_dir": "secrets", "partition_count": 1,
-                     "heap_mb": 512, "public_address": "%s", "peer_address": "127.0.0.1:%d"}
-                    """.formatted(publicAddress, peerSocket.getLocalPort()));
-        }
+        int publicPort = LoopbackPorts.findFreeRange(2);
+        String publicAddress = "127.0.0.1:" + publicPort;
+        Files.writeString(config, """
+                {"node_id": 1, "data_dir": "secure-node", "security_dir": "secrets", "partition_count": 1,
+                 "heap_mb": 512, "public_address": "%s", "peer_address": "127.0.0.1:%d"}
+                """.formatted(publicAddress, publicPort + 1));
         String untrusting = " --url https://" + publicAddress;
         String trusting = untrusting + " --ca secrets/ca.pem --timeout 120";
 

@@ -6,11 +6,28 @@ import com.google.common.collect.Range;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class LoopbackPortsTest {
+    @Test
+    void rangesThatAreNotBoundYetDoNotOverlap(@TempDir Path directory) {
+        IntStream ports = IntStream.range(0, 100)
+                .map(_ -> LoopbackPorts.findFreeRange(6, Range.closedOpen(2_100, 3_600), directory.resolve("cursor")))
+                .flatMap(firstPort -> IntStream.range(firstPort, firstPort + 6));
+
+        assertThat(ports).doesNotHaveDuplicates().allMatch(port -> port >= 2_100 && port < 3_600);
+    }
+
+    @Test
+    void findsARangeWithoutAUsableCursorFile(@TempDir Path directory) {
+        assertThat(LoopbackPorts.findFreeRange(6, Range.closedOpen(2_100, 3_600), directory))
+                .isBetween(2_100, 3_594);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "32768, 60999, 10000, 32000",

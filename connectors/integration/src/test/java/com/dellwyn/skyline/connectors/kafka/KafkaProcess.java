@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -11,10 +12,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Uuid;
 
 /** One of Kafka's programs, run from the tests' class path. Its output goes to target/. */
 final class KafkaProcess {
+    private static final AtomicInteger NEXT_PORT = new AtomicInteger(new Random().nextInt(9_200, 9_900));
+
     private final ProcessBuilder builder;
     private Process process;
 
@@ -57,9 +62,12 @@ final class KafkaProcess {
         return new KafkaProcess("kafka.Kafka", brokerFile.toString());
     }
 
+    /** The ports are below those of local clusters and of outgoing connections, so none is taken while its process is stopped. */
     static int findFreePort() {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        try (var socket = new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
             return socket.getLocalPort();
+        } catch (BindException e) {
+            return findFreePort();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
