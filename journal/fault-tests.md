@@ -1,6 +1,6 @@
 # Fault tests
 
-The checker was written without a part in the system, from the specification's promises. docs/guarantees.md lists them
+The checker was written without a part in the system, from the specification's promises. docs/concepts.md lists them
 and how each is checked. This entry has the design choices, the runs and the findings.
 
 ## Does the checker find real bugs?

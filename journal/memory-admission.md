@@ -12,7 +12,7 @@ counted at all, although they grow with queries times members. A node exits when
 | --- | --- |
 | The collector's occupancy | Not built: it lags, and does not name the zone. |
 | A count after each tick | Not built: one batch can fill the heap. 10,000 equal trucks that arrive among 1,000 queries are 10 million changes. |
-| The zone reports after each wave of a batch, and before it encodes | Chosen. [overload.md](../docs/overload.md#memory-of-zones) has the limits. |
+| The zone reports after each wave of a batch, and before it encodes | Chosen. [admission.md](../docs/dev/admission.md#memory-of-zones) has the limits. |
 
 Stores and indices report their capacities. Per-slot columns, stored values and watches have constants, which `MemoryUsageTest` holds within 15 to 20% of the object graph.
 

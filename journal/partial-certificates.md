@@ -12,7 +12,7 @@ scale 0.1, against 0.24 on `independent`.
 | --- | --- |
 | Build the complete list, then reduce it to a proof (the prototype) | Not built: the build itself reads a whole yard, and a member keeps its long list. |
 | No certificate for weak trucks; search from the pickup when a member leaves | Not built: the search has no bound unless each weak truck has a reach, which needs the witnesses again. |
-| Hand every costly truck to the [dense proofs](../docs/architecture.md#dense-trucks) | 3 to 7 times slower on the fleets below that are no port. |
+| Hand every costly truck to the [dense proofs](../docs/dev/engine.md#dense-trucks) | 3 to 7 times slower on the fleets below that are no port. |
 | Partial certificates that grow by proofs, with stored values and watched discs for members | Chosen. No list exceeds a limit, and a member costs a search only when a fix enters or leaves its disc. |
 
 A stored value replaces the rule that a probability is a pure function, for these trucks only. The same store serves split clouds, whose parts' certificates

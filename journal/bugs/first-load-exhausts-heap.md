@@ -1,7 +1,7 @@
 # The first load of a zone could exhaust its coordinator's heap
 
 **Found by** a tester, a model, who subscribed 8 queries in one zone of 122,000 to 130,000 trucks, on coordinators of 160 MB. The zone must stop and
-[refuse its queries](../../docs/overload.md#memory-of-zones). In 7 of 10 runs its coordinator exited with `OutOfMemoryError` instead. No data was lost.
+[refuse its queries](../../docs/dev/admission.md#memory-of-zones). In 7 of 10 runs its coordinator exited with `OutOfMemoryError` instead. No data was lost.
 
 ## Causes and fixes
 

@@ -6,7 +6,7 @@ Found by an independent tester, a model, with `storage/removal_after_disk_loss.p
 
 **Cause.** Its former owner had lost the release. The same loss can drop adoptions, pointers and directory entries, which gives redirect cycles and second creations.
 
-**Fix.** `OwnershipRepair`, whose rules are in docs/data-model.md. The Raft term carries the fact that recovery was forced, so it survives crashes and reaches whichever replica leads.
+**Fix.** `OwnershipRepair`, whose rules are in docs/dev/recovery.md. The Raft term carries the fact that recovery was forced, so it survives crashes and reaches whichever replica leads.
 
 **Wrong guesses.** The first design failed 287 of 1,500 seeds of the property test. These were added for it:
 

@@ -60,7 +60,7 @@ without an error, and `status` was clean.
 - A zone started on what the others used, allocated its first cut before it reported it, and shared its limit with the serving zones.
 - A zone that waited to load already took 1 MB, and clients decide how many wait.
 
-**Fix.** One sum with [graded limits](../../docs/overload.md#memory-of-zones). Engines report their bytes and reserve their certificates. Zones reserve snapshots, entries and each new large array, and create their
+**Fix.** One sum with [graded limits](../../docs/dev/admission.md#memory-of-zones). Engines report their bytes and reserve their certificates. Zones reserve snapshots, entries and each new large array, and create their
 evaluator at their first cut. A loading zone stops 5% of the heap before a serving one fails, and waits again in place, so its gateways keep their streams. Its queries are then refused.
 
 A pruner that gets no memory treats every truck as scattered, which the streams already supported. So a new leader needs only its copy of the trucks, and no leader has to refuse a zone. The 500 bytes per truck for equipment

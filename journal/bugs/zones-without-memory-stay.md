@@ -54,6 +54,6 @@ The attempt freed 50 to 65 MB of engines per node. But without certificates the 
 It ran with the first rule for the serial collector, which caused four of its five failures. The candidates alone took more memory than was freed, so it was not repeated.
 
 Charging each node for half of its replicas' candidates, which the test expects, was not built. It lowers the capacity of three nodes by a quarter, to about 260,000 trucks here, so it would still admit this fleet.
-No admission can close the gap without refusing what is served today: a load that fills three nodes does not fit on two. The [sizing rule](../../docs/overload.md#memory-of-zones) for a cluster that loses a node leaves that room.
+No admission can close the gap without refusing what is served today: a load that fills three nodes does not fit on two. The [sizing rule](../../docs/dev/admission.md#memory-of-zones) for a cluster that loses a node leaves that room.
 
 **Test.** `RowGrowthTest.admittedFleetLeavesMemoryForQueriesAfterAFailure`, an expected failure, which checks the estimate, not a refusal.

@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.SplittableRandom;
 
-/** The faults that a run can inject. docs/guarantees.md describes each. */
+/** The faults that a run can inject. docs/dev/fault-tests.md describes each. */
 public enum FaultKind {
     KILL(3),
     PAUSE(3),

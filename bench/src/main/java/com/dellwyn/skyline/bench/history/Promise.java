@@ -2,7 +2,7 @@ package com.dellwyn.skyline.bench.history;
 
 import java.util.Locale;
 
-/** What a violation breaks. The first five are the guarantees of docs/guarantees.md. */
+/** What a violation breaks. The first five are the guarantees of docs/concepts.md. */
 public enum Promise {
     DURABILITY,
     EXACTNESS,

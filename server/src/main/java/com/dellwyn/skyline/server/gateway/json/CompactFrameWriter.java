@@ -12,7 +12,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 
 /**
- * Writes the frames of one WebSocket in the compact encoding of docs/api.md, in the order in which they are sent. Answers and
+ * Writes the frames of one WebSocket in the compact encoding of docs/dev/wire-protocol.md, in sending order. Answers and
  * members are arrays, and a value that the client's table still holds is only named by its slot. See journal/compact-frames.md.
  */
 public final class CompactFrameWriter {

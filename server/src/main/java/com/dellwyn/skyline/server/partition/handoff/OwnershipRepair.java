@@ -36,7 +36,7 @@ import java.util.stream.Stream;
  * Gives every truck one owner again, after a partition may have lost committed entries. It may then hold trucks that it
  * had released, and lack trucks that it had adopted, and directory entries. It serves nothing until the repair ends.
  *
- * <p>Every step is idempotent, so a repair starts again after any failure. docs/data-model.md has the rules.
+ * <p>Every step is idempotent, so a repair starts again after any failure. docs/dev/recovery.md has the rules.
  */
 public final class OwnershipRepair {
     private static final int MAX_REQUEST_TRUCK_COUNT = 10_000;
