@@ -100,10 +100,10 @@ final class Scenario {
     /** Returns a tile among the trucks, beside them, at their antipode, or anywhere. */
     Tile drawTile() {
         int choice = favoursFeedback ? 0 : random.nextInt(10);
-        Pickup place = choice < 7
+        Pickup pickup = choice < 7
                 ? drawNear(centreLat, centreLon, extentDegrees * (choice < 5 ? 1 : 4))
                 : drawNear(-centreLat, centreLon + 180, choice < 9 ? extentDegrees : 180);
-        FacePoint point = project(place);
+        FacePoint point = project(pickup);
         double size = Math.max(
                 1e-8,
                 Math.toRadians(extentDegrees) * (favoursFeedback ? pick(0.02, 0.3) : pick(0.05, 0.3, 0.3, 1, 30)));
@@ -167,10 +167,10 @@ final class Scenario {
             degrees = extentDegrees;
         }
         for (int count = 1 + random.nextInt(maxFixCount); count > 0; count--) {
-            Pickup place = drawNear(centre.getLat(), centre.getLon(), degrees);
+            Pickup pickup = drawNear(centre.getLat(), centre.getLon(), degrees);
             truck.addFixes(Fix.newBuilder()
-                    .setLat(place.getLat())
-                    .setLon(place.getLon())
+                    .setLat(pickup.getLat())
+                    .setLon(pickup.getLon())
                     .setWeight(pick(1, 1, 1, 0.1, 3, random.nextDouble(0.01, 1), random.nextInt(20) == 0 ? 1e-12 : 2)));
         }
         return truck.build();

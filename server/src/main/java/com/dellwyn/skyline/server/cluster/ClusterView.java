@@ -15,12 +15,7 @@ public interface ClusterView {
      * @param evaluatorIds the nodes that must evaluate the zone, the preferred one first
      * @param nodeIds {@code evaluatorIds}, then fallbacks in an order common to all nodes, which load at the first query
      */
-    record ZoneRoute(ZoneKey zone, List<Integer> evaluatorIds, List<Integer> nodeIds) {
-        /** Creates a route whose only evaluator is the first of {@code nodeIds}. */
-        public ZoneRoute(ZoneKey zone, List<Integer> nodeIds) {
-            this(zone, nodeIds.stream().limit(1).toList(), nodeIds);
-        }
-    }
+    record ZoneRoute(ZoneKey zone, List<Integer> evaluatorIds, List<Integer> nodeIds) {}
 
     /** Rises with each change. */
     long getVersion();

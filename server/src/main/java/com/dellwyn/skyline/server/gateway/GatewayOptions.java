@@ -76,7 +76,8 @@ public record GatewayOptions(
 
     /**
      * Returns these options with the event loops for a node of {@code coreCount} cores. Each loop has its own coordinator
-     * streams, so each costs CPU time: see journal/gateway-fan-out.md.
+     * streams, so each costs CPU time. The property {@code skyline.gatewayThreads} overrides the count, for a gateway
+     * whose loops are saturated while its node has idle cores. See journal/gateway-fan-out.md.
      */
     public GatewayOptions fitEventLoops(int coreCount, boolean runsEngines) {
         int loopCount = Math.clamp(

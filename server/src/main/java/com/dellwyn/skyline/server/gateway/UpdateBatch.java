@@ -111,14 +111,14 @@ final class UpdateBatch {
         if (response.getResultsList().stream().noneMatch(UpdateBatch::isRefusal)) {
             return response;
         }
-        UpdateResponse.Builder marked = response.toBuilder();
+        UpdateResponse.Builder updatedResponse = response.toBuilder();
         fleet.findInvalidUpdates(request).forEach((index, status) -> {
             if (isRefusal(response.getResults(index))) {
-                marked.setResults(
+                updatedResponse.setResults(
                         index, createErrorResult(request.getUpdates(index).getTruckId(), status));
             }
         });
-        return marked.build();
+        return updatedResponse.build();
     }
 
     private static boolean isRefusal(UpdateResult result) {

@@ -241,7 +241,7 @@ public final class RejoinGate {
 
     /** Returns why the replica must stay fenced, or null. */
     @Nullable
-    public String findObstacle() {
+    public String findBlockingReason() {
         List<Integer> awaitedNodeIds = getAwaitedNodeIds();
         if (!awaitedNodeIds.isEmpty()) {
             return "waiting to hear from nodes " + awaitedNodeIds;
@@ -257,7 +257,7 @@ public final class RejoinGate {
 
     /** Leaves the fenced phase if possible. The caller must then raise its term to {@link #getTermFloor}. */
     public boolean tryUnfence() {
-        if (phase != Phase.FENCED || findObstacle() != null) {
+        if (phase != Phase.FENCED || findBlockingReason() != null) {
             return false;
         }
         phase = Phase.CATCHING_UP;
@@ -270,7 +270,9 @@ public final class RejoinGate {
 
     /** Applies newer reports. The floor may have been an uncommitted entry whose only holder has since lost it. */
     public void tryLowerLogFloor() {
-        if (phase == Phase.CATCHING_UP && findObstacle() == null && Positions.isBefore(computeLogFloor(), logFloor)) {
+        if (phase == Phase.CATCHING_UP
+                && findBlockingReason() == null
+                && Positions.isBefore(computeLogFloor(), logFloor)) {
             setLogFloor(computeLogFloor());
         }
     }

@@ -30,7 +30,7 @@ final class OwnerSearch {
         this.views = views;
     }
 
-    /** Passes the ownership with the highest epoch, by truck id, to {@code callback} on a network thread. */
+    /** Passes the owner with the highest ownership number, by truck id, to {@code callback} on a network thread. */
     void findOwners(List<ByteString> ids, Consumer<Map<ByteString, Ownership>> callback) {
         ClusterView view = views.get();
         Set<Integer> nodeIds = new HashSet<>();
@@ -72,7 +72,7 @@ final class OwnerSearch {
                     owners.merge(
                             truck.getTruckId(),
                             truck,
-                            (left, right) -> left.getEpoch() > right.getEpoch() ? left : right);
+                            (left, right) -> left.getOwnershipNumber() > right.getOwnershipNumber() ? left : right);
                 }
                 if (pendingCount.decrementAndGet() == 0) {
                     callback.accept(slowNodeIds);

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 
 /** Finds a truck's owner and reads the truck there, linearizably. Its calls block. */
 public final class TruckReader {
-    /** Each hop follows a higher epoch or restarts at the directory, so this many mean continuous handoff. */
+    /** Each hop follows a higher ownership number or restarts at the directory, so this many mean continuous handoff. */
     private static final int MAX_HOP_COUNT = 64;
 
     private final Supplier<ClusterView> views;

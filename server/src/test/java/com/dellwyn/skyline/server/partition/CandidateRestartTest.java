@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.partition.candidate.CandidateRole;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
 import com.dellwyn.skyline.server.proto.SealedBatches;
@@ -69,7 +70,11 @@ class CandidateRestartTest {
     @MethodSource("createFailures")
     void streamsRestartWithEveryTruck(Throwable failure, @TempDir Path directory) throws Exception {
         try (ScheduledExecutorService pool = Executors.newScheduledThreadPool(1);
-                CandidateRole role = new CandidateRole(SystemRuntime.INSTANCE, pool, registry);
+                CandidateRole role = new CandidateRole(
+                        SystemRuntime.INSTANCE,
+                        pool,
+                        new HeapLedger(Runtime.getRuntime().maxMemory()),
+                        registry);
                 PartitionCluster cluster = new PartitionCluster(directory, List.of(List.of(1)), role)) {
             String name = InProcessServerBuilder.generateName();
             Server server = InProcessServerBuilder.forName(name)

@@ -71,7 +71,7 @@ class ForgottenRemovalTest {
         for (int index = 0; index < truckCount; index++) {
             batch.addOperationsBuilder()
                     .setTruckId(ByteString.copyFromUtf8("T" + index))
-                    .setGrant(Grant.newBuilder().setEpoch(1))
+                    .setGrant(Grant.newBuilder().setOwnershipNumber(1))
                     .addUpdates(FieldUpdate.newBuilder().setRemove(true).setTimeMs(index + 10));
         }
         directory.executeBatch(batch);

@@ -219,7 +219,7 @@ class NumberedUpdateTest {
         source.formatVersion = formatVersion;
         sendTimeMs = 1;
         Operation.Builder attempt =
-                createOperation("A", 1, 0, 0).setGrant(Grant.newBuilder().setEpoch(1));
+                createOperation("A", 1, 0, 0).setGrant(Grant.newBuilder().setOwnershipNumber(1));
         attempt.getUpdatesBuilder(0).clearPrice();
         assertThat(source.executeOperation(attempt).getOutcomes(0)).isEqualTo(Outcome.APPLIED);
         for (int number = 1; number <= 49; number++) {
@@ -379,7 +379,7 @@ class NumberedUpdateTest {
         id.setFirstSentAtMs(sendTimeMs);
         return Operation.newBuilder()
                 .setTruckId(ByteString.copyFromUtf8(truckId))
-                .setGrant(Grant.newBuilder().setEpoch(1))
+                .setGrant(Grant.newBuilder().setOwnershipNumber(1))
                 .addUpdates(TestUpdates.createStoredTruck(0).toBuilder().setId(id));
     }
 }

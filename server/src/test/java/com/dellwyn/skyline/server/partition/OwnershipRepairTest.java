@@ -370,10 +370,11 @@ class OwnershipRepairTest implements RemotePartitions {
 
         void truncateLog() {
             int lostCount = random.nextInt(1 + (random.nextBoolean() ? log.size() : Math.min(log.size(), 8)));
-            List<Command> kept = List.copyOf(log.subList(0, random.nextInt(8) == 0 ? 0 : log.size() - lostCount));
+            List<Command> survivingEntries =
+                    List.copyOf(log.subList(0, random.nextInt(8) == 0 ? 0 : log.size() - lostCount));
             log.clear();
             state = new PartitionState(number);
-            kept.forEach(this::appendEntry);
+            survivingEntries.forEach(this::appendEntry);
             applyCommand(Command.newBuilder()
                     .setRestart(state.getRestarts()
                             .planRestart(

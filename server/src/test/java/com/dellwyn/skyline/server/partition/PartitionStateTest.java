@@ -210,7 +210,10 @@ class PartitionStateTest {
                         .filter(Objects::nonNull))
                 .hasSize(state.getTrucks().getRowCount())
                 .allMatch(row -> Messages.toTruck(row).getFixesCount() <= TruckRecord.MAX_FIX_COUNT);
-        assertThat(new CapturedPartition(state).getSummary().getTruckCount()).isLessThanOrEqualTo(rows.getSlotCount());
+        assertThat(new CapturedPartition(state, CapturedPartition.summarizeState(state))
+                        .getSummary()
+                        .getTruckCount())
+                .isLessThanOrEqualTo(rows.getSlotCount());
     }
 
     private static Command createCreations(int truckCount, int batchNumber) {
@@ -218,7 +221,7 @@ class PartitionStateTest {
         for (int index = 0; index < truckCount; index++) {
             batch.addOperations(Operation.newBuilder()
                     .setTruckId(ByteString.copyFromUtf8("T" + index))
-                    .setGrant(Grant.newBuilder().setEpoch(1))
+                    .setGrant(Grant.newBuilder().setOwnershipNumber(1))
                     .addUpdates(TestUpdates.createStoredTruck(0).toBuilder()
                             .setFixes(TestUpdates.encodeFixes(1 + index % 32, 0))));
         }

@@ -152,7 +152,8 @@ final class SimulatedFleet implements RemotePartitions {
 
     List<CapturedPartition> capturePartitions() {
         return partitions.stream()
-                .map(partition -> new CapturedPartition(partition.state))
+                .map(partition ->
+                        new CapturedPartition(partition.state, CapturedPartition.summarizeState(partition.state)))
                 .toList();
     }
 

@@ -85,7 +85,7 @@ public final class TestUpdates {
                 .setFirstPendingNumber(batchNumber)
                 .addOperations(Operation.newBuilder()
                         .setTruckId(id)
-                        .setGrant(Grant.newBuilder().setEpoch(1))
+                        .setGrant(Grant.newBuilder().setOwnershipNumber(1))
                         .addUpdates(update));
         return Command.newBuilder()
                 .setFormatVersion(formatVersion)

@@ -176,7 +176,7 @@ class WrongClockTest {
         target.nowMs = clockMs;
         Operation.Builder operation =
                 Operation.newBuilder().setTruckId(ByteString.copyFromUtf8("T")).addUpdates(update);
-        return target.executeOperation(operation.setGrant(Grant.newBuilder().setEpoch(1)))
+        return target.executeOperation(operation.setGrant(Grant.newBuilder().setOwnershipNumber(1)))
                 .getOutcomes(0);
     }
 

@@ -37,7 +37,7 @@ class RejoinGateTest {
     void waitsForVotersOfLatestCommittedMembership() {
         addReport(1, 1, Positions.of(1, 10), VOTERS);
         addMemberReport(2, Positions.of(2, 30), List.of(1, 2, 4), 20, 0);
-        assertThat(gate.findObstacle()).contains("[4]");
+        assertThat(gate.findBlockingReason()).contains("[4]");
 
         addMemberReport(4, Positions.of(2, 30), List.of(1, 2, 4), 20, 0);
         addMemberReport(5, Positions.of(2, 35), List.of(1, 2, 4), 20, 0);
@@ -134,7 +134,7 @@ class RejoinGateTest {
 
         gate.getHistory().trustFencedReplicas();
 
-        assertThat(gate.findObstacle()).contains("abandoned");
+        assertThat(gate.findBlockingReason()).contains("abandoned");
     }
 
     @Test

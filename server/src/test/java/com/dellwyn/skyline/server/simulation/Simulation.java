@@ -139,10 +139,10 @@ public final class Simulation implements AutoCloseable {
         return true;
     }
 
-    /** Runs until {@code obstacle} returns null, or throws a violation of {@code invariant} after {@code timeout}. */
-    public void requireWithin(Duration timeout, String invariant, Supplier<@Nullable String> obstacle) {
-        if (!runUntil(() -> obstacle.get() == null, timeout)) {
-            reportViolation(invariant + ": " + obstacle.get(), null);
+    /** Runs until {@code blockingReason} returns null, or throws a violation of {@code invariant} after {@code timeout}. */
+    public void requireWithin(Duration timeout, String invariant, Supplier<@Nullable String> blockingReason) {
+        if (!runUntil(() -> blockingReason.get() == null, timeout)) {
+            reportViolation(invariant + ": " + blockingReason.get(), null);
             runFor(Duration.ZERO);
         }
     }

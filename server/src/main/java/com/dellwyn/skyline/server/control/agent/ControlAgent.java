@@ -341,14 +341,14 @@ public final class ControlAgent implements AutoCloseable {
         ReplicaMemory memory = roles.getReplicaMemory();
         member.setHeapBytes(memory.getHeapBytes());
         boolean areReplicasFull = RowLimits.refusesNewTrucks(memory);
-        boolean hasNews = stopping
+        boolean hasChanges = stopping
                 || areReplicasFull != acceptedReport.getReplicasFull()
                 || RowLimits.refusesGrowth(memory) != RowLimits.refusesGrowth(acceptedReport.getMemory())
                 || (lateCutShare.orElse(0) > 0) != (acceptedReport.getLateCutShare() > 0)
                 || (state.getVersion() == 0 && reporterCount <= MAX_EAGER_REPORTER_COUNT)
                 || state.getVersion() != acceptedReport.getStateVersion()
                 || !replicaReports.equals(acceptedReport.getReplicasList());
-        if (!hasNews && runtime.getMonotonicMs() - acceptedAtMs < getReportIntervalMs()) {
+        if (!hasChanges && runtime.getMonotonicMs() - acceptedAtMs < getReportIntervalMs()) {
             return;
         }
         int recipientId = client.getRecipientId();
@@ -470,11 +470,11 @@ public final class ControlAgent implements AutoCloseable {
         if (boundId.equals(clusterId)) {
             return true;
         }
-        Optional<String> obstacle = boundId.isEmpty()
-                ? seeds.findJoinObstacle(clusterId)
+        Optional<String> refusal = boundId.isEmpty()
+                ? seeds.findJoinRefusal(clusterId)
                 : Optional.of("data_dir belongs to cluster id %s, but control has %s".formatted(boundId, clusterId));
-        obstacle.ifPresent(this::recordRefusal);
-        return obstacle.isEmpty();
+        refusal.ifPresent(this::recordRefusal);
+        return refusal.isEmpty();
     }
 
     private void handOverZones() throws InterruptedException {

@@ -7,8 +7,8 @@ import com.dellwyn.skyline.server.control.view.Lineage;
 import com.dellwyn.skyline.server.control.view.ThrottledLog;
 import com.dellwyn.skyline.server.control.view.ViewStore;
 import com.dellwyn.skyline.server.proto.ClusterState;
-import com.dellwyn.skyline.server.proto.Epoch;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.Leadership;
 import com.dellwyn.skyline.server.proto.LocalStateResponse;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
@@ -232,7 +232,7 @@ final class RollbackFence {
                 .toList();
         boolean isRefused = !movedGroupIds.isEmpty()
                 && !hasKnownControlGroup(state)
-                && !continuesConfirmedEpoch(state)
+                && !continuesConfirmedLeadership(state)
                 && !onlyAddsEmptyReplicas(state, movedGroupIds)
                 && !haveOtherHostsFollowed(state, movedGroupIds);
         if (isRefused) {
@@ -252,12 +252,12 @@ final class RollbackFence {
         return addsOneHost || hasKnownControlMajority(state) || hostIds.stream().allMatch(this::isKnownNode);
     }
 
-    /** An abandoned history lacks the epoch of a control leader that has confirmed the view of this process. */
-    private boolean continuesConfirmedEpoch(ClusterState state) {
-        List<Epoch> epochs = views.get().getState().getEpochsList();
+    /** Returns whether {@code state} records the control leadership that confirmed this process's view. An abandoned history does not. */
+    private boolean continuesConfirmedLeadership(ClusterState state) {
+        List<Leadership> leaderships = views.get().getState().getLeadershipsList();
         return views.isViewConfirmed()
-                && !epochs.isEmpty()
-                && state.getEpochsList().contains(epochs.getLast());
+                && !leaderships.isEmpty()
+                && state.getLeadershipsList().contains(leaderships.getLast());
     }
 
     /**

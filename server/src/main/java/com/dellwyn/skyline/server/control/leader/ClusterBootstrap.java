@@ -28,7 +28,7 @@ final class ClusterBootstrap {
     private final ThrottledLog waitingLog;
     private int maxReporterCount;
     private long lastArrivalMs;
-    private String obstacle = "Waiting for the reports of the nodes.";
+    private String blockingReason = "Waiting for the reports of the nodes.";
 
     ClusterBootstrap(ControlOptions options, ViewStore views, NodeRuntime runtime) {
         waitingLog = new ThrottledLog(LOG, runtime);
@@ -40,13 +40,13 @@ final class ClusterBootstrap {
     }
 
     /** Returns why there is no first state yet. */
-    synchronized String getObstacle() {
-        return obstacle;
+    synchronized String getBlockingReason() {
+        return blockingReason;
     }
 
     synchronized Optional<ClusterState> findFirstState(List<NodeReport> liveReports, long nowMs) {
         if (founderIds.isEmpty() || liveReports.stream().anyMatch(report -> report.getStateVersion() > 0)) {
-            return recordObstacle(
+            return recordBlockingReason(
                     "The control group has lost its state. Restore its disks, or " + GroupProblems.RECOVERY_ADVICE);
         }
         if (liveReports.size() > maxReporterCount) {
@@ -64,7 +64,7 @@ final class ClusterBootstrap {
                         founderIds,
                         partitionCount);
         if (state.isEmpty()) {
-            return recordObstacle(
+            return recordBlockingReason(
                     "Nodes %s have reported, and initial_node_count is %d. They must include the founders, the partition role and the coordinator role."
                             .formatted(
                                     liveReports.stream()
@@ -80,8 +80,8 @@ final class ClusterBootstrap {
         return state;
     }
 
-    private Optional<ClusterState> recordObstacle(String description) {
-        obstacle = description;
+    private Optional<ClusterState> recordBlockingReason(String description) {
+        blockingReason = description;
         waitingLog.warn(description);
         return Optional.empty();
     }

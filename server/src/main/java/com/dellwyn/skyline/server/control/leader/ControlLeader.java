@@ -50,7 +50,7 @@ final class ControlLeader {
     private final ControlStateMachine stateMachine;
     private final Replica<Boolean> replica;
     private final long term;
-    private final long epochId;
+    private final long leadershipId;
     private final Planner planner;
     private final ClusterBootstrap bootstrap;
     private final ReportTable reports;
@@ -93,7 +93,7 @@ final class ControlLeader {
         this.stateMachine = stateMachine;
         this.replica = replica;
         this.term = term;
-        epochId = runtime.createUniqueId();
+        leadershipId = runtime.createUniqueId();
         this.planner = new Planner(options.policy());
     }
 
@@ -102,7 +102,7 @@ final class ControlLeader {
     }
 
     /** Must precede the first report, so that every confirmed view on a restored copy has forked from the later history. */
-    void beginEpoch() {
+    void beginLeadership() {
         ClusterState stored = stateMachine.getState();
         ClusterState view = views.get().getState();
         // Only a recovery gives a node a later generation than its control log has.
@@ -148,7 +148,7 @@ final class ControlLeader {
                     .build();
         }
         if (senderId != options.getNodeId()
-                && (state.getVersion() == 0 ? options.isConfiguredAlone() : state.getMembersCount() == 1)) {
+                && (state.getVersion() == 0 ? options.isSingleNode() : state.getMembersCount() == 1)) {
             throw SingleNodeGuard.createRefusal(options.getNodeId());
         }
         Optional<ReportResponse> deferral = findDeferral(report, state);
@@ -233,7 +233,7 @@ final class ControlLeader {
     private StatusResponse.Builder buildStatus(ClusterState state, Observation observation) {
         return StatusBuilder.buildStatus(state, observation)
                 .setControlLeader(options.getNodeId())
-                .addAllProblems(state.getVersion() == 0 ? List.of(bootstrap.getObstacle()) : List.of())
+                .addAllProblems(state.getVersion() == 0 ? List.of(bootstrap.getBlockingReason()) : List.of())
                 .addAllProblems(refusalsByNode.values().stream()
                         .filter(refusal -> runtime.getMonotonicMs() < refusal.expiryMs())
                         .map(Refusal::problem)
@@ -244,7 +244,7 @@ final class ControlLeader {
     String describeCreation() {
         ClusterState state = stateMachine.getState();
         if (state.getVersion() == 0) {
-            return bootstrap.getObstacle();
+            return bootstrap.getBlockingReason();
         }
         List<Integer> downIds = state.getMembersList().stream()
                 .filter(Member::getDown)
@@ -352,7 +352,8 @@ final class ControlLeader {
     }
 
     private void commitState(ClusterState state) {
-        if (!replica.propose(Lineage.recordEpoch(state, epochId).toByteArray()).join()) {
+        if (!replica.propose(Lineage.recordLeadership(state, leadershipId).toByteArray())
+                .join()) {
             throw Status.UNAVAILABLE
                     .withDescription("State version %d was already taken".formatted(state.getVersion()))
                     .asRuntimeException();

@@ -306,7 +306,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
                 LOG.info("This node leads the control group in term {}", term);
                 ControlLeader elected =
                         new ControlLeader(options, views, local.stateMachine(), local.replica(), term, runtime);
-                elected.beginEpoch();
+                elected.beginLeadership();
                 leader = elected;
             }
         }

@@ -117,7 +117,7 @@ public final class FoundingParticipant {
             return Optional.of("roles of node %d must include control, because seeds makes it a founder"
                     .formatted(options.getNodeId()));
         }
-        if (options.isConfiguredAlone() && !waitingNodeIds.isEmpty()) {
+        if (options.isSingleNode() && !waitingNodeIds.isEmpty()) {
             return Optional.of(
                     "Nodes %s have asked to join, but node %d is its own only seed with initial_node_count 1, which creates a cluster that cannot grow. Add them to its seeds, or stop them, and restart it"
                             .formatted(waitingNodeIds, options.getNodeId()));

@@ -142,7 +142,7 @@ public final class RecoveryPlanner {
             placements.add(next.build());
         }
         lostIds.removeAll(statuses.keySet());
-        return plan.setState(Lineage.recordEpoch(
+        return plan.setState(Lineage.recordLeadership(
                         PartitionGrowthPlanner.revealPartitions(getNewestView()).toBuilder()
                                 .setVersion(version)
                                 .setGeneration(generation.toBuilder()

@@ -46,7 +46,7 @@ public final class SeedSurvey {
     }
 
     /** Returns why a node without a cluster must not join {@code clusterId} now, or empty if it may. */
-    public Optional<String> findJoinObstacle(String clusterId) {
+    public Optional<String> findJoinRefusal(String clusterId) {
         Map<Integer, String> clusterIds = readClusterIds();
         int agreeingCount = Collections.frequency(clusterIds.values(), clusterId);
         return agreeingCount == clusterIds.size() || isMajority(agreeingCount)

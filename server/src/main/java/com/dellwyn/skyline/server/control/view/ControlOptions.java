@@ -34,7 +34,7 @@ public record ControlOptions(
     }
 
     /** Returns whether {@code init} creates a cluster of one node from this configuration. */
-    public boolean isConfiguredAlone() {
+    public boolean isSingleNode() {
         return seedIds.equals(List.of(getNodeId())) && initialNodeCount == 1;
     }
 

@@ -34,10 +34,10 @@ public final class PlacementClaims {
                 && generation > StateView.getPlacement(state, groupId).getGeneration();
     }
 
-    /** Returns {@code next}, which is {@code state} or its successor, with the groups that first work in this epoch. */
+    /** Returns {@code next}, which is {@code state} or its successor, with the groups that first work in this leadership. */
     public static ClusterState recordConfirmations(ClusterState state, ClusterState next, Observation observation) {
         Map<Integer, Long> versions = state.getPartitionsList().stream()
-                .filter(group -> !Lineage.isConfirmedInLastEpoch(state, group.getGroupId())
+                .filter(group -> !Lineage.isConfirmedInLastLeadership(state, group.getGroupId())
                         && isConfirmed(group, state.getVersion(), observation))
                 .collect(Collectors.toMap(GroupPlacement::getGroupId, _ -> state.getVersion()));
         return versions.isEmpty()

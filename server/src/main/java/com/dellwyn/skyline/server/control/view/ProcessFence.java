@@ -49,7 +49,7 @@ public final class ProcessFence {
                     MethodDescriptor<Q, R> method, CallOptions callOptions, Channel next) {
                 Metadata headers = new Metadata();
                 headers.put(IDENTITY_KEY, getIdentity());
-                headers.put(LINEAGE_KEY, Lineage.extractEpochs(views.get().getState()));
+                headers.put(LINEAGE_KEY, Lineage.extractLeaderships(views.get().getState()));
                 return MetadataUtils.newAttachHeadersInterceptor(headers).interceptCall(method, callOptions, next);
             }
         };

@@ -201,7 +201,7 @@ public final class ViewStore implements Supplier<ClusterView> {
     }
 
     private boolean needsNoRecord(int groupId) {
-        return (isViewConfirmed && Lineage.isConfirmedInLastEpoch(view.getState(), groupId))
+        return (isViewConfirmed && Lineage.isConfirmedInLastLeadership(view.getState(), groupId))
                 || !StateView.getHostNodeIds(view.getPlacement(groupId)).contains(nodeId);
     }
 

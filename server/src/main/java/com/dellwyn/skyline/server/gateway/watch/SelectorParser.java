@@ -17,25 +17,25 @@ final class SelectorParser {
 
     /** Returns {@code current} with the fields of {@code move}, or throws INVALID_ARGUMENT. */
     static TruckSelector applyMove(TruckSelector current, Move move) {
-        TruckSelector kept = move.getClearLimits() ? TruckSelector.ALL : current;
+        TruckSelector baseSelector = move.getClearLimits() ? TruckSelector.ALL : current;
         if (!(move.hasEquipment()
                 || move.hasRequireTags()
                 || move.hasOnlyCarriers()
                 || move.hasExcludeCarriers()
                 || move.getClearOnlyCarriers())) {
-            return kept;
+            return baseSelector;
         }
-        List<String> keptCarriers = move.getClearOnlyCarriers() ? null : kept.getOnlyCarriers();
+        List<String> keptCarriers = move.getClearOnlyCarriers() ? null : baseSelector.getOnlyCarriers();
         return new TruckSelector(
-                move.hasEquipment() ? Equipment.normalize(move.getEquipment()) : kept.getEquipment(),
+                move.hasEquipment() ? Equipment.normalize(move.getEquipment()) : baseSelector.getEquipment(),
                 move.hasRequireTags()
                         ? Equipment.normalizeTags(
                                 "require_tags", move.getRequireTags().getNamesList())
-                        : kept.getRequiredTags(),
+                        : baseSelector.getRequiredTags(),
                 move.hasOnlyCarriers() ? validateCarriers("only_carriers", move.getOnlyCarriers()) : keptCarriers,
                 move.hasExcludeCarriers()
                         ? validateCarriers("exclude_carriers", move.getExcludeCarriers())
-                        : kept.getExcludedCarriers());
+                        : baseSelector.getExcludedCarriers());
     }
 
     private static List<String> validateCarriers(String field, NameList carriers) {

@@ -79,11 +79,6 @@ final class StreamBudget {
         private long progressByteCount;
         private long lastProgressNs;
 
-        /** For a stream with a connection of its own. */
-        Account(long nowNs) {
-            this(new Object(), nowNs);
-        }
-
         Account(Object connectionKey, long nowNs) {
             this.connectionKey = connectionKey;
             lastOpeningNs = nowNs - CREDIT_INTERVAL_NS;

@@ -89,11 +89,6 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         }
     }
 
-    /** Creates a role that has the heap to itself. */
-    public CandidateRole(NodeRuntime runtime, ScheduledExecutorService enginePool, MeterRegistry registry) {
-        this(runtime, enginePool, new HeapLedger(runtime.getMaxHeapBytes()), registry);
-    }
-
     public CandidateRole(
             NodeRuntime runtime, ScheduledExecutorService enginePool, HeapLedger ledger, MeterRegistry registry) {
         // A single thread runs the due ticks of all partitions before the timer, so their batches share one write.

@@ -38,10 +38,6 @@ public final class CapturedPartition {
 
     private @Nullable SpillFile spillFile;
 
-    public CapturedPartition(PartitionState state) {
-        this(state, summarizeState(state));
-    }
-
     public CapturedPartition(PartitionState state, Capture summary) {
         this.summary = summary;
         RowTable trucks = state.getTrucks();

@@ -72,7 +72,7 @@ public final class ClaimReader {
             if (slot != RowTable.NO_SLOT) {
                 claims.addPointers(Ownership.newBuilder()
                         .setTruckId(id)
-                        .setEpoch(pointers.getEpoch(slot))
+                        .setOwnershipNumber(pointers.getOwnershipNumber(slot))
                         .setOwner(Rows.getOwner(pointers.getRow(slot))));
             }
         }

@@ -36,7 +36,7 @@ public final class HandoffProtocol {
                 .toList();
     }
 
-    /** Moves those of {@code trucks} that are still at their epoch and in no other handoff to {@code target}. */
+    /** Moves those of {@code trucks} that are still at their ownership number and in no other handoff to {@code target}. */
     public void moveTrucks(int target, List<Ownership> trucks) {
         finishHandoff(target);
         // A frozen truck takes no update until the target answers, so an unreachable target must not cause a freeze.

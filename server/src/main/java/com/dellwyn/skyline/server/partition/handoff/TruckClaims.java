@@ -15,8 +15,8 @@ import java.util.Set;
  */
 record TruckClaims(
         int directory, Set<Integer> repairingPartitions, List<Ownership> rows, Map<Integer, Ownership> pointers) {
-    private static final Comparator<Ownership> EPOCH_ORDER =
-            Comparator.comparingInt(Ownership::getEpoch).thenComparingInt(Ownership::getOwner);
+    private static final Comparator<Ownership> OWNERSHIP_NUMBER_ORDER =
+            Comparator.comparingInt(Ownership::getOwnershipNumber).thenComparingInt(Ownership::getOwner);
 
     boolean hasRow(int partition) {
         return rows.stream().anyMatch(row -> row.getOwner() == partition);
@@ -24,15 +24,15 @@ record TruckClaims(
 
     /** Two served rows are a handoff. Returns its source, which stays a valid owner if the handoff is cancelled. */
     Optional<Ownership> findServedRow() {
-        return rows.stream().filter(this::hasServingOwner).min(EPOCH_ORDER);
+        return rows.stream().filter(this::hasServingOwner).min(OWNERSHIP_NUMBER_ORDER);
     }
 
-    /** Returns the truck's owner and epoch after the repair. Partitions that repair at the same time agree on it. */
+    /** Returns the truck's owner and ownership number after the repair. Partitions that repair at the same time agree on it. */
     Optional<Ownership> selectOwner() {
         return findServedRow()
                 .or(this::findValidGrant)
                 .or(() -> (rows.isEmpty() ? pointers.values() : rows)
-                        .stream().max(EPOCH_ORDER).map(this::raiseEpoch));
+                        .stream().max(OWNERSHIP_NUMBER_ORDER).map(this::raiseOwnershipNumber));
     }
 
     /** Returns the directory's entry if it is newer than every row, and lets a partition create the truck at any time. */
@@ -40,20 +40,22 @@ record TruckClaims(
         return Optional.ofNullable(pointers.get(directory))
                 .filter(entry -> !repairingPartitions.contains(directory)
                         && hasServingOwner(entry)
-                        && pointers.getOrDefault(entry.getOwner(), entry).getEpoch() <= entry.getEpoch()
-                        && rows.stream().allMatch(row -> row.getEpoch() < entry.getEpoch()));
+                        && pointers.getOrDefault(entry.getOwner(), entry).getOwnershipNumber()
+                                <= entry.getOwnershipNumber()
+                        && rows.stream().allMatch(row -> row.getOwnershipNumber() < entry.getOwnershipNumber()));
     }
 
     private boolean hasServingOwner(Ownership claim) {
         return !repairingPartitions.contains(claim.getOwner());
     }
 
-    /** Returns {@code owner} with an epoch that no remaining pointer to another partition can supersede. */
-    private Ownership raiseEpoch(Ownership owner) {
+    /** Returns {@code owner} with an ownership number that no remaining pointer to another partition can supersede. */
+    private Ownership raiseOwnershipNumber(Ownership owner) {
         return owner.toBuilder()
-                .setEpoch(pointers.values().stream()
-                        .mapToInt(pointer -> pointer.getEpoch() + (pointer.getOwner() == owner.getOwner() ? 0 : 1))
-                        .reduce(owner.getEpoch(), Math::max))
+                .setOwnershipNumber(pointers.values().stream()
+                        .mapToInt(pointer ->
+                                pointer.getOwnershipNumber() + (pointer.getOwner() == owner.getOwner() ? 0 : 1))
+                        .reduce(owner.getOwnershipNumber(), Math::max))
                 .build();
     }
 }

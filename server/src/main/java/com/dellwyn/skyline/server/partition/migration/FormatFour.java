@@ -32,10 +32,11 @@ final class FormatFour {
     }
 
     private static byte[] importUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
-        byte[] kept = BackupFences.fencesEarlierImports(update, row) ? dropImports(row, update) : row;
-        byte[] fenced = BackupFences.fenceBackup(kept, update, nowMs);
-        byte[] next = FormatThree.applyUpdate(fenced, BackupFences.demoteOutdatedBackup(update, kept), nowMs, ageMs);
-        if (kept != row) {
+        byte[] prunedRow = BackupFences.fencesEarlierImports(update, row) ? dropImports(row, update) : row;
+        byte[] fenced = BackupFences.fenceBackup(prunedRow, update, nowMs);
+        byte[] next =
+                FormatThree.applyUpdate(fenced, BackupFences.demoteOutdatedBackup(update, prunedRow), nowMs, ageMs);
+        if (prunedRow != row) {
             Rows.setStoredAgeMs(next, ageMs);
             Rows.setVersion(next, Rows.getVersion(row) + 1);
         }
@@ -56,17 +57,18 @@ final class FormatFour {
         if (droppedMask == 0) {
             return row;
         }
-        byte[] kept = UpdateRules.mergeFields(row, update, NEVER_MS, 0, droppedMask & (LegacyRows.FULL_UPDATE_BIT - 1));
+        byte[] prunedRow =
+                UpdateRules.mergeFields(row, update, NEVER_MS, 0, droppedMask & (LegacyRows.FULL_UPDATE_BIT - 1));
         if ((droppedMask & LegacyRows.FULL_UPDATE_BIT) != 0) {
-            Rows.setFullUpdateTimeMs(kept, NEVER_MS);
+            Rows.setFullUpdateTimeMs(prunedRow, NEVER_MS);
         }
         if ((droppedMask & LegacyRows.REMOVAL_BIT) != 0) {
-            Rows.setRemovalTimeMs(kept, NEVER_MS);
-            Rows.setFlag(kept, Rows.REMOVAL_EXPIRED_FLAG, false);
+            Rows.setRemovalTimeMs(prunedRow, NEVER_MS);
+            Rows.setFlag(prunedRow, Rows.REMOVAL_EXPIRED_FLAG, false);
         }
-        LegacyRows.setImportMask(kept, LegacyRows.getImportMask(row) & ~droppedMask);
-        Rows.setFlag(kept, Rows.ABSENT_FLAG, !UpdateRules.isExistent(kept));
-        return kept;
+        LegacyRows.setImportMask(prunedRow, LegacyRows.getImportMask(row) & ~droppedMask);
+        Rows.setFlag(prunedRow, Rows.ABSENT_FLAG, !UpdateRules.isExistent(prunedRow));
+        return prunedRow;
     }
 
     /** Records the origin of the times in which {@code next} differs from {@code row}, and returns {@code next}. */

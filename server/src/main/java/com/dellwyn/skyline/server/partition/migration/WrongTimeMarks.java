@@ -23,19 +23,19 @@ final class WrongTimeMarks {
 
     /** Returns the row after {@code update} in formats 5 and 6, which is {@code row} itself if nothing changes. */
     static byte[] applyUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
-        byte[] marked = markWrongTimes(row, nowMs, ageMs);
+        byte[] markedRow = markWrongTimes(row, nowMs, ageMs);
         if (!update.hasTimes()) {
-            return separateFences(marked, FormatFour.applyUpdate(marked, update, nowMs, ageMs));
+            return separateFences(markedRow, FormatFour.applyUpdate(markedRow, update, nowMs, ageMs));
         }
-        if ((LegacyRows.getImportMask(marked) & ~LegacyRows.getImportMask(row)) == 0) {
+        if ((LegacyRows.getImportMask(markedRow) & ~LegacyRows.getImportMask(row)) == 0) {
             // All of the wrong times are imported, and no live update has followed them.
-            marked = row;
+            markedRow = row;
         }
         // The times of live updates must be correct before they are compared with those of an export.
         return importUpdate(
-                hasUnmarkedWrongTime(marked, nowMs, ageMs)
-                        ? separateFences(marked, BackupFences.correctAndFence(marked, nowMs + 1, nowMs, ageMs))
-                        : marked,
+                hasUnmarkedWrongTime(markedRow, nowMs, ageMs)
+                        ? separateFences(markedRow, BackupFences.correctAndFence(markedRow, nowMs + 1, nowMs, ageMs))
+                        : markedRow,
                 update,
                 nowMs,
                 ageMs);
@@ -115,12 +115,12 @@ final class WrongTimeMarks {
         if (wrongMask == 0) {
             return row;
         }
-        byte[] marked = row.clone();
+        byte[] markedRow = row.clone();
         // What was imported under the present fence is correct, and no export with that fence may replace it.
-        LegacyRows.setImportMask(marked, wrongMask | (fenceMs == Rows.NEVER_MS ? LegacyRows.getImportMask(row) : 0));
-        Rows.setFlag(marked, LegacyRows.WRONG_TIMES_MARKED_FLAG, true);
-        Rows.setFlag(marked, Rows.CLOCK_TIME_FLAG, false);
-        return marked;
+        LegacyRows.setImportMask(markedRow, wrongMask | (fenceMs == Rows.NEVER_MS ? LegacyRows.getImportMask(row) : 0));
+        Rows.setFlag(markedRow, LegacyRows.WRONG_TIMES_MARKED_FLAG, true);
+        Rows.setFlag(markedRow, Rows.CLOCK_TIME_FLAG, false);
+        return markedRow;
     }
 
     /** Returns whether {@code update} has the marked times of {@code row}, as the row's own export has. */

@@ -167,7 +167,7 @@ final class BatchExecutor {
             }
             if (next != row && slot == RowTable.NO_SLOT) {
                 state.getPointers().removeRow(id);
-                slot = trucks.putRow(id, next, grant.getEpoch());
+                slot = trucks.putRow(id, next, grant.getOwnershipNumber());
                 // An earlier truck with this id may have expired. A cut with the new truck must include that removal.
                 effects.addDependency(grant.getDirectory(), grant.getExpirySequence());
             } else if (next != row) {

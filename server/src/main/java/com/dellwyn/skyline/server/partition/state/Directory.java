@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * same kind of row.
  *
  * <p>Invariant: a truck is created only under a grant, and a grant creates at most one truck. After the creation the
- * partition has a row or a pointer with at least the grant's epoch, until it raises its fence above the grant.
+ * partition has a row or a pointer with at least the grant's ownership number, until it raises its fence above the grant.
  */
 public final class Directory {
     /** The stored age that marks the pointer of a registration. Its owner may not have created the truck. */
@@ -28,7 +28,7 @@ public final class Directory {
     private final RowTable trucks;
     private final RowTable pointers;
     private final Map<Integer, Long> grantFences = new TreeMap<>();
-    private int epochFloor;
+    private int ownershipNumberFloor;
     private long versionFloor;
     private long expirySequence;
     private long writerWatermarkMs;
@@ -45,33 +45,36 @@ public final class Directory {
     Redirect findOwner(ByteString id, long sequence, FormatRules rules) {
         int slot = trucks.findSlot(id);
         if (slot != RowTable.NO_SLOT) {
-            return createGrant(id, partition, trucks.getEpoch(slot), sequence, rules);
+            return createGrant(id, partition, trucks.getOwnershipNumber(slot), sequence, rules);
         }
         slot = pointers.findSlot(id);
         return slot == RowTable.NO_SLOT
                 ? null
-                : createGrant(id, Rows.getOwner(pointers.getRow(slot)), pointers.getEpoch(slot), sequence, rules);
+                : createGrant(
+                        id, Rows.getOwner(pointers.getRow(slot)), pointers.getOwnershipNumber(slot), sequence, rules);
     }
 
     Redirect registerOwner(ByteString id, int firstOwner, FormatRules rules, Effects effects) {
         int owner = rules.selectFirstOwner(id, firstOwner);
-        pointers.putRow(id, Rows.createPointer(id, owner, REGISTRATION_AGE_MS), epochFloor + 1);
-        return createGrant(id, owner, epochFloor + 1, effects.sequence, rules);
+        pointers.putRow(id, Rows.createPointer(id, owner, REGISTRATION_AGE_MS), ownershipNumberFloor + 1);
+        return createGrant(id, owner, ownershipNumberFloor + 1, effects.sequence, rules);
     }
 
     /** Returns whether {@code grant} proves that {@code id}, which has no row here, exists nowhere. */
     boolean provesAbsence(ByteString id, Grant grant) {
-        if (grant.getEpoch() == 0 || grant.getSequence() < grantFences.getOrDefault(grant.getDirectory(), 0L)) {
+        if (grant.getOwnershipNumber() == 0
+                || grant.getSequence() < grantFences.getOrDefault(grant.getDirectory(), 0L)) {
             return false;
         }
         int slot = pointers.findSlot(id);
         return slot == RowTable.NO_SLOT
-                || pointers.getEpoch(slot) < grant.getEpoch()
-                || (pointers.getEpoch(slot) == grant.getEpoch() && Rows.getOwner(pointers.getRow(slot)) == partition);
+                || pointers.getOwnershipNumber(slot) < grant.getOwnershipNumber()
+                || (pointers.getOwnershipNumber(slot) == grant.getOwnershipNumber()
+                        && Rows.getOwner(pointers.getRow(slot)) == partition);
     }
 
     /**
-     * Returns a partition that has owned {@code id} since this one, without a grant, or null. The epochs along such
+     * Returns a partition that has owned {@code id} since this one, without a grant, or null. The ownership numbers along such
      * pointers rise, so they form no cycle. A registration is not followed: its owner may have an older pointer.
      */
     @Nullable
@@ -93,7 +96,7 @@ public final class Directory {
             int slot = pointers.findSlot(id);
             if (slot == RowTable.NO_SLOT
                     ? relocate.getRepair() && trucks.findSlot(id) == RowTable.NO_SLOT
-                    : pointers.getEpoch(slot) < truck.getEpoch()) {
+                    : pointers.getOwnershipNumber(slot) < truck.getOwnershipNumber()) {
                 replaceWithPointer(truck, effects.ageMs, effects);
             }
         }
@@ -105,7 +108,7 @@ public final class Directory {
             if (truck.getOwner() != partition) {
                 replaceWithPointer(truck, effects.ageMs, effects);
             } else if (slot != RowTable.NO_SLOT) {
-                trucks.putRow(truck.getTruckId(), trucks.getRow(slot), truck.getEpoch());
+                trucks.putRow(truck.getTruckId(), trucks.getRow(slot), truck.getOwnershipNumber());
             }
         }
         reassign.getLostTrucksList().forEach(truck -> replaceWithPointer(truck, REGISTRATION_AGE_MS, effects));
@@ -123,13 +126,13 @@ public final class Directory {
             effects.addSlotChange(slot, trucks.getRow(slot), null);
             trucks.removeRow(id);
         }
-        pointers.putRow(id, Rows.createPointer(id, truck.getOwner(), ageMs), truck.getEpoch());
+        pointers.putRow(id, Rows.createPointer(id, truck.getOwner(), ageMs), truck.getOwnershipNumber());
     }
 
     void applyDropPointers(DropPointers drop) {
         drop.getRelocateSequencesMap().forEach(this::fenceGrants);
         for (Ownership truck : drop.getTrucksList()) {
-            if (pointers.findSlotAtEpoch(truck) != RowTable.NO_SLOT) {
+            if (pointers.findSlotAtOwnershipNumber(truck) != RowTable.NO_SLOT) {
                 pointers.removeRow(truck.getTruckId());
             }
         }
@@ -143,7 +146,7 @@ public final class Directory {
             trucks.replaceRow(slot, remainingRow);
             return;
         }
-        epochFloor = Math.max(epochFloor, trucks.getEpoch(slot));
+        ownershipNumberFloor = Math.max(ownershipNumberFloor, trucks.getOwnershipNumber(slot));
         versionFloor = Math.max(versionFloor, Rows.getVersion(row));
         expirySequence = effects.sequence;
         grantFences.put(partition, effects.sequence);
@@ -156,7 +159,7 @@ public final class Directory {
         if (slot != RowTable.NO_SLOT
                 && Rows.getPointerAgeMs(pointers.getRow(slot)) == REGISTRATION_AGE_MS
                 && Rows.getOwner(pointers.getRow(slot)) == partition) {
-            epochFloor = Math.max(epochFloor, pointers.getEpoch(slot));
+            ownershipNumberFloor = Math.max(ownershipNumberFloor, pointers.getOwnershipNumber(slot));
             grantFences.put(partition, effects.sequence);
             pointers.removeRow(id);
         }
@@ -173,9 +176,9 @@ public final class Directory {
                 .setVersionFloor(versionFloor)
                 .setExpiredRemovalMs(removalMs)
                 .build();
-        // The floor is at least the epoch of the freed row, and below that of every later registration.
-        int epoch = slot == RowTable.NO_SLOT ? epochFloor : pointers.getEpoch(slot);
-        trucks.putRow(id, CurrentRules.createGrantedRow(id, grant, ageMs), epoch);
+        // The floor is at least the ownership number of the freed row, and below that of every later registration.
+        int ownershipNumber = slot == RowTable.NO_SLOT ? ownershipNumberFloor : pointers.getOwnershipNumber(slot);
+        trucks.putRow(id, CurrentRules.createGrantedRow(id, grant, ageMs), ownershipNumber);
         pointers.removeRow(id);
     }
 
@@ -202,7 +205,7 @@ public final class Directory {
 
     void saveTo(SnapshotHeader.Builder header) {
         header.getDirectoryBuilder()
-                .setEpochFloor(epochFloor)
+                .setOwnershipNumberFloor(ownershipNumberFloor)
                 .setVersionFloor(versionFloor)
                 .setExpirySequence(expirySequence)
                 .setWriterWatermarkMs(writerWatermarkMs)
@@ -214,7 +217,7 @@ public final class Directory {
 
     void restoreFrom(SnapshotHeader header) {
         DirectoryState state = header.getDirectory();
-        epochFloor = state.getEpochFloor();
+        ownershipNumberFloor = state.getOwnershipNumberFloor();
         versionFloor = state.getVersionFloor();
         expirySequence = state.getExpirySequence();
         writerWatermarkMs = state.getWriterWatermarkMs();
@@ -222,11 +225,11 @@ public final class Directory {
         grantFences.putAll(state.getGrantFencesMap());
     }
 
-    private Redirect createGrant(ByteString id, int owner, int epoch, long sequence, FormatRules rules) {
+    private Redirect createGrant(ByteString id, int owner, int ownershipNumber, long sequence, FormatRules rules) {
         Grant.Builder grant = Grant.newBuilder()
                 .setDirectory(partition)
                 .setSequence(sequence)
-                .setEpoch(epoch)
+                .setOwnershipNumber(ownershipNumber)
                 .setVersionFloor(versionFloor)
                 .setExpirySequence(expirySequence)
                 .setWriterWatermarkMs(writerWatermarkMs);

@@ -155,7 +155,7 @@ public final class Formats {
     }
 
     private static void checkRows(RowList rows, int trailerBytes, int maxExtensionBytes) {
-        checkRange("epoch count", rows.getEpochsCount(), rows.getRowsCount(), rows.getRowsCount());
+        checkRange("ownership number count", rows.getOwnershipNumbersCount(), rows.getRowsCount(), rows.getRowsCount());
         for (ByteString row : rows.getRowsList()) {
             checkRange("row length", row.size(), TruckRecord.ID_OFFSET, Integer.MAX_VALUE);
             byte[] header = row.substring(0, TruckRecord.ID_OFFSET).toByteArray();

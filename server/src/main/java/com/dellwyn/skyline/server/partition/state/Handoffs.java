@@ -67,12 +67,13 @@ public final class Handoffs {
                 || (latest.getFreezeSequence() == settle.getFreezeSequence() && latest.getReleaseSequence() > 0);
     }
 
-    /** Returns the frozen rows of the latest handoff to {@code target}, under their next epoch. */
+    /** Returns the frozen rows of the latest handoff to {@code target}, under their next ownership number. */
     public RowList copyFrozenRows(int target) {
         RowList.Builder rows = RowList.newBuilder();
         for (ByteString id : getOutgoing(target).getTruckIdsList()) {
             int slot = trucks.findSlot(id);
-            rows.addRows(UnsafeByteOperations.unsafeWrap(trucks.getRow(slot))).addEpochs(trucks.getEpoch(slot) + 1);
+            rows.addRows(UnsafeByteOperations.unsafeWrap(trucks.getRow(slot)))
+                    .addOwnershipNumbers(trucks.getOwnershipNumber(slot) + 1);
         }
         return rows.build();
     }
@@ -89,7 +90,7 @@ public final class Handoffs {
         Handoff.Builder handoff =
                 Handoff.newBuilder().setPeer(freeze.getTarget()).setFreezeSequence(effects.sequence);
         for (Ownership truck : freeze.getTrucksList()) {
-            int slot = trucks.findSlotAtEpoch(truck);
+            int slot = trucks.findSlotAtOwnershipNumber(truck);
             if (slot != RowTable.NO_SLOT && !isLocked(slot)) {
                 lockedSlots.set(slot);
                 handoff.addTruckIds(truck.getTruckId());
@@ -116,7 +117,7 @@ public final class Handoffs {
             byte[] row = decoder.apply(adopt.getTrucks().getRows(index));
             ByteString id = Rows.getId(row);
             pointers.removeRow(id);
-            int slot = trucks.putRow(id, row, adopt.getTrucks().getEpochs(index));
+            int slot = trucks.putRow(id, row, adopt.getTrucks().getOwnershipNumbers(index));
             lockedSlots.set(slot);
             effects.addSlotChange(slot, null, row);
             handoff.addTruckIds(id);
@@ -140,7 +141,7 @@ public final class Handoffs {
             byte[] offered = decoder.apply(rows.getRows(index));
             Rows.setStoredAgeMs(offered, Rows.getStoredAgeMs(stored));
             Rows.setPositionAgeMs(offered, Rows.getPositionAgeMs(stored));
-            return trucks.getEpoch(slot) == rows.getEpochs(index)
+            return trucks.getOwnershipNumber(slot) == rows.getOwnershipNumbers(index)
                     && Arrays.equals(
                             RowExtensions.convertHoldEnd(stored, _ -> 0),
                             RowExtensions.convertHoldEnd(offered, _ -> 0));
@@ -155,7 +156,10 @@ public final class Handoffs {
         }
         for (ByteString id : handoff.getTruckIdsList()) {
             int slot = trucks.findSlot(id);
-            pointers.putRow(id, Rows.createPointer(id, release.getTarget(), effects.ageMs), trucks.getEpoch(slot) + 1);
+            pointers.putRow(
+                    id,
+                    Rows.createPointer(id, release.getTarget(), effects.ageMs),
+                    trucks.getOwnershipNumber(slot) + 1);
             effects.addSlotChange(slot, trucks.getRow(slot), null);
             lockedSlots.clear(slot);
             trucks.removeRow(id);

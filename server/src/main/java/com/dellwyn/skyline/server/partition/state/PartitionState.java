@@ -144,7 +144,7 @@ public final class PartitionState {
             if (slot != RowTable.NO_SLOT) {
                 owned.add(Ownership.newBuilder()
                         .setTruckId(id)
-                        .setEpoch(trucks.getEpoch(slot))
+                        .setOwnershipNumber(trucks.getOwnershipNumber(slot))
                         .setOwner(partition)
                         .build());
             }
@@ -336,7 +336,7 @@ public final class PartitionState {
     /** The leader's scan is only a proposal: a position update may have been committed since. */
     private void expirePositions(ExpirePositions command, Effects effects) {
         for (Ownership truck : command.getTrucksList()) {
-            int slot = trucks.findSlotAtEpoch(truck);
+            int slot = trucks.findSlotAtOwnershipNumber(truck);
             if (slot != RowTable.NO_SLOT && !handoffs.isLocked(slot)) {
                 expireIfDue(slot, command.getTtlMs(), effects);
             }
@@ -346,16 +346,16 @@ public final class PartitionState {
     void expireIfDue(int slot, long ttlMs, Effects effects) {
         byte[] row = trucks.getRow(slot);
         if (rules.isPositionDue(row, ttlMs)) {
-            byte[] marked = PositionExpiry.markExpired(row);
-            raiseVersion(marked);
-            trucks.replaceRow(slot, marked);
-            effects.addUpdate(slot, row, marked);
+            byte[] expiredRow = PositionExpiry.markExpired(row);
+            raiseVersion(expiredRow);
+            trucks.replaceRow(slot, expiredRow);
+            effects.addUpdate(slot, row, expiredRow);
         }
     }
 
     private void expireTombstones(ExpireTombstones expiry, Effects effects) {
         for (Ownership truck : expiry.getTrucksList()) {
-            int slot = trucks.findSlotAtEpoch(truck);
+            int slot = trucks.findSlotAtOwnershipNumber(truck);
             if (slot != RowTable.NO_SLOT
                     && !handoffs.isLocked(slot)
                     && !restoreGate.isLocked()

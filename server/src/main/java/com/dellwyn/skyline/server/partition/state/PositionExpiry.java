@@ -27,10 +27,10 @@ public record PositionExpiry(long ageMs, long ttlMs) {
     }
 
     public static byte[] markExpired(byte[] row) {
-        byte[] marked = row.clone();
-        Rows.setFlag(marked, Rows.EXPIRED_FLAG, true);
-        Rows.setVersion(marked, Rows.getVersion(row) + 1);
-        return marked;
+        byte[] expiredRow = row.clone();
+        Rows.setFlag(expiredRow, Rows.EXPIRED_FLAG, true);
+        Rows.setVersion(expiredRow, Rows.getVersion(row) + 1);
+        return expiredRow;
     }
 
     private boolean isPastTtl(byte[] row) {

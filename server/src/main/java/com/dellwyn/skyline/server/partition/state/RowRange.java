@@ -10,17 +10,17 @@ import org.jspecify.annotations.Nullable;
 /** Consecutive slots of a {@link RowTable} at one time. */
 public final class RowRange {
     private final IntFunction<byte @Nullable []> rows;
-    private final IntUnaryOperator epochs;
+    private final IntUnaryOperator ownershipNumbers;
     private final int slotCount;
 
-    RowRange(IntFunction<byte @Nullable []> rows, int[] epochs) {
-        this(epochs.length, rows, index -> epochs[index]);
+    RowRange(IntFunction<byte @Nullable []> rows, int[] ownershipNumbers) {
+        this(ownershipNumbers.length, rows, index -> ownershipNumbers[index]);
     }
 
-    RowRange(int slotCount, IntFunction<byte @Nullable []> rows, IntUnaryOperator epochs) {
+    RowRange(int slotCount, IntFunction<byte @Nullable []> rows, IntUnaryOperator ownershipNumbers) {
         this.slotCount = slotCount;
         this.rows = rows;
-        this.epochs = epochs;
+        this.ownershipNumbers = ownershipNumbers;
     }
 
     public int getSlotCount() {
@@ -38,14 +38,14 @@ public final class RowRange {
         return row != null && Rows.isActive(row) ? row : null;
     }
 
-    public int getEpoch(int index) {
-        return epochs.applyAsInt(index);
+    public int getOwnershipNumber(int index) {
+        return ownershipNumbers.applyAsInt(index);
     }
 
     public Ownership toOwnership(int index) {
         return Ownership.newBuilder()
                 .setTruckId(Rows.getId(requireNonNull(rows.apply(index))))
-                .setEpoch(getEpoch(index))
+                .setOwnershipNumber(getOwnershipNumber(index))
                 .build();
     }
 }

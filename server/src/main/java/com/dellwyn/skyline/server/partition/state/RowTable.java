@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows and their ownership epochs by truck id. A row takes the lowest free slot and keeps it until it is removed, also
+ * Rows and their ownership numbers by truck id. A row takes the lowest free slot and keeps it until it is removed, also
  * through snapshots. So replicas agree on slots, and a zone's filters still fit after a change of leader.
  *
  * <p>For one thread. It writes under the monitor, so that other threads can read through a {@link RowView}.
@@ -31,7 +31,7 @@ public final class RowTable {
     private final List<WeakReference<RowView>> views = new ArrayList<>();
 
     private volatile boolean isDiscarded;
-    private int[] epochs = new int[INITIAL_CAPACITY];
+    private int[] ownershipNumbers = new int[INITIAL_CAPACITY];
     private int slotCount;
     private int rowCount;
     /** No free slot is lower. */
@@ -77,8 +77,8 @@ public final class RowTable {
         return requireNonNull(rows.copyRow(slot));
     }
 
-    public int getEpoch(int slot) {
-        return epochs[slot];
+    public int getOwnershipNumber(int slot) {
+        return ownershipNumbers[slot];
     }
 
     /** Returns an upper bound on the slots in use. */
@@ -96,7 +96,9 @@ public final class RowTable {
     }
 
     public long getByteCount() {
-        return rows.getByteCount() + (long) Integer.BYTES * epochs.length + (long) Long.BYTES * buckets.length;
+        return rows.getByteCount()
+                + (long) Integer.BYTES * ownershipNumbers.length
+                + (long) Long.BYTES * buckets.length;
     }
 
     /** Returns the free slots below the highest one in use. */
@@ -106,10 +108,10 @@ public final class RowTable {
         return freeSlots;
     }
 
-    /** Returns the slot of {@code truck} if its row has the same epoch, or else {@link #NO_SLOT}. */
-    int findSlotAtEpoch(Ownership truck) {
+    /** Returns the slot of {@code truck} if its row has the same ownership number, or else {@link #NO_SLOT}. */
+    int findSlotAtOwnershipNumber(Ownership truck) {
         int slot = findSlot(truck.getTruckId());
-        return slot != NO_SLOT && epochs[slot] == truck.getEpoch() ? slot : NO_SLOT;
+        return slot != NO_SLOT && ownershipNumbers[slot] == truck.getOwnershipNumber() ? slot : NO_SLOT;
     }
 
     /** Copies up to {@code maxCount} slots from {@code firstSlot}, for use on another thread. */
@@ -118,12 +120,12 @@ public final class RowTable {
         int end = start + Math.min(maxCount, slotCount - start);
         byte[] @Nullable [] copies = new byte[end - start][];
         Arrays.setAll(copies, index -> rows.copyRow(start + index));
-        return new RowRange(index -> copies[index], Arrays.copyOfRange(epochs, start, end));
+        return new RowRange(index -> copies[index], Arrays.copyOfRange(ownershipNumbers, start, end));
     }
 
     /** Copies all slots, for use on another thread. */
     public RowRange copyAll() {
-        return new RowRange(rows.copyStore()::copyRow, Arrays.copyOf(epochs, slotCount));
+        return new RowRange(rows.copyStore()::copyRow, Arrays.copyOf(ownershipNumbers, slotCount));
     }
 
     /** Returns a view of all slots, for use on any thread. It copies no row that stays unchanged. */
@@ -144,7 +146,7 @@ public final class RowTable {
     }
 
     RowView.SavedRow copySlot(int slot) {
-        return new RowView.SavedRow(rows.copyRow(slot), epochs[slot]);
+        return new RowView.SavedRow(rows.copyRow(slot), ownershipNumbers[slot]);
     }
 
     /** Returns a systematic sample of about {@code sampleCount} trucks, in which every truck is equally likely. */
@@ -179,13 +181,13 @@ public final class RowTable {
     }
 
     /** Inserts or replaces the row of {@code id}, and returns its slot. */
-    int putRow(ByteString id, byte[] row, int epoch) {
+    int putRow(ByteString id, byte[] row, int ownershipNumber) {
         minFreeSlot = usedSlots.nextClearBit(minFreeSlot);
-        return putRow(id, row, epoch, minFreeSlot);
+        return putRow(id, row, ownershipNumber, minFreeSlot);
     }
 
     /** The same, but a new row takes {@code freeSlot}. */
-    synchronized int putRow(ByteString id, byte[] row, int epoch, int freeSlot) {
+    synchronized int putRow(ByteString id, byte[] row, int ownershipNumber, int freeSlot) {
         if (getRowCount() >= buckets.length / 4 * 3) {
             growBuckets();
         }
@@ -197,7 +199,7 @@ public final class RowTable {
         }
         int slot = (int) buckets[bucket] - 1;
         replaceRow(slot, row);
-        epochs[slot] = epoch;
+        ownershipNumbers[slot] = ownershipNumber;
         return slot;
     }
 
@@ -259,8 +261,8 @@ public final class RowTable {
         usedSlots.set(slot);
         rowCount++;
         slotCount = Math.max(slotCount, slot + 1);
-        if (slot >= epochs.length) {
-            epochs = Arrays.copyOf(epochs, slot + slot / 2);
+        if (slot >= ownershipNumbers.length) {
+            ownershipNumbers = Arrays.copyOf(ownershipNumbers, slot + slot / 2);
         }
     }
 

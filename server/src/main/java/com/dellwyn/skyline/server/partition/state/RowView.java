@@ -14,7 +14,7 @@ public final class RowView implements AutoCloseable {
     private static final int SAVED_ROW_OVERHEAD_BYTES = 56;
 
     @SuppressWarnings("ArrayRecordComponent") // Saved rows are never compared or modified.
-    record SavedRow(byte @Nullable [] row, int epoch) {}
+    record SavedRow(byte @Nullable [] row, int ownershipNumber) {}
 
     private final RowTable table;
     private final int slotCount;
@@ -30,7 +30,7 @@ public final class RowView implements AutoCloseable {
     /** Returns all slots. They can be read until {@link #close}. */
     public RowRange getRows() {
         return new RowRange(
-                slotCount, slot -> readSlot(slot).row(), slot -> readSlot(slot).epoch());
+                slotCount, slot -> readSlot(slot).row(), slot -> readSlot(slot).ownershipNumber());
     }
 
     /** Returns the heap bytes that this view keeps reachable. Views share rows, so a sum is an upper bound. */

@@ -108,7 +108,8 @@ public final class Snapshots {
         for (int index = 0; index < range.getSlotCount(); index++) {
             byte[] row = range.getRow(index);
             if (row != null) {
-                chunk.addRows(UnsafeByteOperations.unsafeWrap(row)).addEpochs(range.getEpoch(index));
+                chunk.addRows(UnsafeByteOperations.unsafeWrap(row))
+                        .addOwnershipNumbers(range.getOwnershipNumber(index));
                 byteCount += row.length;
             }
             if (byteCount >= CHUNK_BYTES || (byteCount > 0 && index == range.getSlotCount() - 1)) {
@@ -133,7 +134,7 @@ public final class Snapshots {
             for (int index = 0; index < rows.getRowsCount(); index++) {
                 byte[] row = decoder.apply(rows.getRows(index));
                 slot = freeSlots.nextClearBit(slot + 1);
-                table.putRow(Rows.getId(row), row, rows.getEpochs(index), slot);
+                table.putRow(Rows.getId(row), row, rows.getOwnershipNumbers(index), slot);
             }
         }
         Formats.checkRange("snapshot row count", table.getRowCount(), rowCount, rowCount);

@@ -105,7 +105,7 @@ final class RejoinProtocol {
         }
         if (isFenced && nowMs >= warningTimeMs) {
             warningTimeMs = Long.MAX_VALUE;
-            LOG.warn("Group {} cannot rejoin: {}", group.getId(), gate.findObstacle());
+            LOG.warn("Group {} cannot rejoin: {}", group.getId(), gate.findBlockingReason());
             gate.getHistory().trustFencedReplicas();
         }
     }
@@ -160,7 +160,7 @@ final class RejoinProtocol {
         }
         gate.tryLowerLogFloor();
         if (isFenced
-                && gate.findObstacle() == null
+                && gate.findBlockingReason() == null
                 && host.rejoin()
                         .guard
                         .tryRejoin(group.getId(), gate.getMembers().nodeIds())

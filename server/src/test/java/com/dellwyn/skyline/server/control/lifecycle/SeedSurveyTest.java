@@ -28,7 +28,7 @@ final class SeedSurveyTest {
                 nodeId -> clusterIds[nodeId].replace("-", ""),
                 SystemRuntime.INSTANCE);
 
-        assertThat(survey.findJoinObstacle("own").isEmpty()).isEqualTo(mayJoin);
+        assertThat(survey.findJoinRefusal("own").isEmpty()).isEqualTo(mayJoin);
         if (mustExit) {
             assertThatThrownBy(() -> survey.verifyClusterId("own")).hasMessageContainingAll("id own", "0=other");
         } else {

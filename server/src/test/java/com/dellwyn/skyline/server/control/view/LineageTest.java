@@ -3,11 +3,11 @@ package com.dellwyn.skyline.server.control.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.proto.ClusterState;
-import com.dellwyn.skyline.server.proto.Epoch;
+import com.dellwyn.skyline.server.proto.Leadership;
 import org.junit.jupiter.api.Test;
 
 final class LineageTest {
-    /** A state of a release that records no epochs. */
+    /** A state of a release that records no leaderships. */
     private static final ClusterState COPY =
             ClusterState.newBuilder().setVersion(10).build();
 
@@ -27,7 +27,7 @@ final class LineageTest {
     void viewThatAnEarlierReleaseHasRestoredDescendsFromTheVersionsThatControlHasLost() {
         ClusterState restored = commitVersion(
                 COPY.toBuilder()
-                        .addEpochs(Epoch.newBuilder().setFirstVersion(COPY.getVersion() + 1))
+                        .addLeaderships(Leadership.newBuilder().setFirstVersion(COPY.getVersion() + 1))
                         .setVersion(1_000)
                         .build(),
                 9);
@@ -37,18 +37,18 @@ final class LineageTest {
     }
 
     @Test
-    void viewFromBeforeTheRetainedEpochsIsNoFork() {
+    void viewFromBeforeTheRetainedLeadershipsIsNoFork() {
         ClusterState view = commitVersion(COPY, 2);
         ClusterState state = view;
-        for (int count = 0; count < 2 * Lineage.MAX_EPOCH_COUNT; count++) {
+        for (int count = 0; count < 2 * Lineage.MAX_LEADERSHIP_COUNT; count++) {
             state = commitVersion(state, 3 + count);
             assertThat(Lineage.findForkVersion(view, state)).isEmpty();
         }
-        assertThat(state.getEpochsList()).hasSize(Lineage.MAX_EPOCH_COUNT);
+        assertThat(state.getLeadershipsList()).hasSize(Lineage.MAX_LEADERSHIP_COUNT);
     }
 
-    private static ClusterState commitVersion(ClusterState state, long epochId) {
-        return Lineage.recordEpoch(
-                state.toBuilder().setVersion(state.getVersion() + 1).build(), epochId);
+    private static ClusterState commitVersion(ClusterState state, long leadershipId) {
+        return Lineage.recordLeadership(
+                state.toBuilder().setVersion(state.getVersion() + 1).build(), leadershipId);
     }
 }

@@ -24,8 +24,8 @@ final class PlacementClaimsTest {
         assertThat(PlacementClaims.listClaimedGroups(5, abandoned, restored)).isEqualTo(restored.getPartitionsList());
     }
 
-    private static ClusterState createState(long epochId, List<Integer> hostIds, long movingSinceVersion) {
-        return Lineage.recordEpoch(
+    private static ClusterState createState(long leadershipId, List<Integer> hostIds, long movingSinceVersion) {
+        return Lineage.recordLeadership(
                 ClusterState.newBuilder()
                         .setVersion(FORK_VERSION)
                         .addPartitions(GroupPlacement.newBuilder()
@@ -33,6 +33,6 @@ final class PlacementClaimsTest {
                                 .setGeneration(3)
                                 .setMovingSinceVersion(movingSinceVersion))
                         .build(),
-                epochId);
+                leadershipId);
     }
 }

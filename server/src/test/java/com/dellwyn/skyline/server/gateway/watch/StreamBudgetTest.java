@@ -11,7 +11,7 @@ class StreamBudgetTest {
     private static final int LIMIT_BYTES = 1 << 20;
 
     private final StreamBudget budget = new StreamBudget(LIMIT_BYTES, 0);
-    private final Account stalled = budget.new Account(0);
+    private final Account stalled = openAccount();
 
     @Test
     void stalledStreamIsLeftAloneWithinTheLimit() {
@@ -37,13 +37,13 @@ class StreamBudgetTest {
 
         assertThat(stalled.judgeStream(nowNs)).isEqualTo(Verdict.KEEP);
         assertThat(stalled.judgeStream(nowNs + 1)).isEqualTo(Verdict.RESET_STREAM);
-        budget.new Account(0).setUnsentBytes(3 * LIMIT_BYTES, 0);
+        openAccount().setUnsentBytes(3 * LIMIT_BYTES, 0);
         assertThat(stalled.judgeStream(nowNs)).isEqualTo(Verdict.RESET_STREAM);
     }
 
     @Test
     void smallStalledStreamEndsIfTheBudgetStaysExceeded() {
-        budget.new Account(0).setUnsentBytes(2 * LIMIT_BYTES, 0);
+        openAccount().setUnsentBytes(2 * LIMIT_BYTES, 0);
         stalled.setUnsentBytes(StreamBudget.MIN_RESET_BYTES / 2, 0);
 
         assertThat(stalled.judgeStream(StreamBudget.RESET_DELAY_NS)).isEqualTo(Verdict.SUSPEND_QUERIES);
@@ -64,24 +64,24 @@ class StreamBudgetTest {
 
     @Test
     void newStreamsShareARateOfDetailedAnswersAndAReaderDoesNot() {
-        assertThat(Stream.generate(() -> budget.new Account(0).tryStartOpening(true, 0))
+        assertThat(Stream.generate(() -> openAccount().tryStartOpening(true, 0))
                         .limit(100)
                         .filter(Boolean::booleanValue))
                 .hasSize(StreamBudget.UNPROVEN_DETAILS_BURST_COUNT);
 
-        Account reader = budget.new Account(0);
+        Account reader = openAccount();
         assertThat(reader.tryStartOpening(false, 0)).isTrue();
         reader.onWrite(1_000, 1);
         reader.setUnsentBytes(0, 0);
         assertThat(reader.tryStartOpening(true, 0)).isTrue();
-        assertThat(budget.new Account(0).tryStartOpening(true, StreamBudget.UNPROVEN_DETAILS_INTERVAL_NS))
+        assertThat(openAccount().tryStartOpening(true, StreamBudget.UNPROVEN_DETAILS_INTERVAL_NS))
                 .isTrue();
     }
 
     @Test
     void firstAnswersDoubleWithEachThatIsReadPastTheLimit() {
         stalled.setUnsentBytes(3 * LIMIT_BYTES, 0);
-        Account reader = budget.new Account(0);
+        Account reader = openAccount();
         assertThat(reader.tryStartOpening(true, 0)).as("with details").isFalse();
 
         for (int expectedCount : new int[] {1, 2, 4, 8}) {
@@ -92,5 +92,10 @@ class StreamBudgetTest {
             reader.onWrite(1_000, expectedCount);
             reader.setUnsentBytes(0, 0);
         }
+    }
+
+    /** Opens the account of a stream with a connection of its own. */
+    private Account openAccount() {
+        return budget.new Account(new Object(), 0);
     }
 }

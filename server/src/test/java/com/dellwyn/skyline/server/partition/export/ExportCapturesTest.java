@@ -51,10 +51,10 @@ final class ExportCapturesTest {
         updateTrucks(0, TRUCK_COUNT);
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         // Loads the classes.
-        new CapturedPartition(state).releaseRows();
+        new CapturedPartition(state, CapturedPartition.summarizeState(state)).releaseRows();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-        new CapturedPartition(state).releaseRows();
+        new CapturedPartition(state, CapturedPartition.summarizeState(state)).releaseRows();
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
                 .isLessThan(state.getTrucks().getByteCount() / 10);
@@ -116,7 +116,8 @@ final class ExportCapturesTest {
 
     private ExportRowsRequest openExport(ExportCaptures exports, long exportId) {
         Capture capture = exports.addCapture(
-                CaptureRequest.newBuilder().setExportId(exportId).build(), new CapturedPartition(state));
+                CaptureRequest.newBuilder().setExportId(exportId).build(),
+                new CapturedPartition(state, CapturedPartition.summarizeState(state)));
         return ExportRowsRequest.newBuilder()
                 .setExportId(exportId)
                 .setSequence(capture.getSequence())
@@ -147,7 +148,7 @@ final class ExportCapturesTest {
         for (int index = firstIndex; index < endIndex; index++) {
             batch.addOperationsBuilder()
                     .setTruckId(ByteString.copyFromUtf8("T" + index))
-                    .setGrant(Grant.newBuilder().setEpoch(1))
+                    .setGrant(Grant.newBuilder().setOwnershipNumber(1))
                     .addUpdates(TestUpdates.createStoredTruck(0).toBuilder().setTimeMs(sequence));
         }
         state.apply(

@@ -13,25 +13,25 @@ class RowTableTest {
     void randomInsertionsAndRemovalsMatchAMap() {
         Random random = new Random(1);
         RowTable table = new RowTable();
-        Map<ByteString, Integer> expectedEpochs = new HashMap<>();
+        Map<ByteString, Integer> expectedOwnershipNumbers = new HashMap<>();
         for (int step = 0; step < 200_000; step++) {
             ByteString id = ByteString.copyFromUtf8("T" + random.nextInt(1 + step / 100));
             int slot = table.findSlot(id);
-            assertThat(slot == RowTable.NO_SLOT ? null : (Integer) table.getEpoch(slot))
-                    .isEqualTo(expectedEpochs.get(id));
+            assertThat(slot == RowTable.NO_SLOT ? null : (Integer) table.getOwnershipNumber(slot))
+                    .isEqualTo(expectedOwnershipNumbers.get(id));
             if (random.nextInt(3) == 0) {
                 table.removeRow(id);
-                expectedEpochs.remove(id);
+                expectedOwnershipNumbers.remove(id);
             } else {
                 int lowestFreeSlot = table.findFreeSlots().isEmpty()
                         ? table.getRowCount()
                         : table.findFreeSlots().nextSetBit(0);
                 assertThat(table.putRow(id, Rows.createPointer(id, 0, 0), step))
                         .isEqualTo(slot == RowTable.NO_SLOT ? lowestFreeSlot : slot);
-                expectedEpochs.put(id, step);
+                expectedOwnershipNumbers.put(id, step);
             }
         }
-        assertThat(table.getRowCount()).isEqualTo(expectedEpochs.size());
+        assertThat(table.getRowCount()).isEqualTo(expectedOwnershipNumbers.size());
         assertThat(table.getSlotCount()).isLessThanOrEqualTo(2_000);
     }
 }

@@ -54,7 +54,7 @@ final class RowViewTest {
         assertThat(rows.getSlotCount()).isEqualTo(expected.getSlotCount());
         for (int slot = 0; slot < rows.getSlotCount(); slot++) {
             assertThat(rows.getRow(slot)).isEqualTo(expected.getRow(slot));
-            assertThat(rows.getEpoch(slot)).isEqualTo(expected.getEpoch(slot));
+            assertThat(rows.getOwnershipNumber(slot)).isEqualTo(expected.getOwnershipNumber(slot));
         }
     }
 }

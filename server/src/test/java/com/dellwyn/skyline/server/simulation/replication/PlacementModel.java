@@ -166,12 +166,18 @@ final class PlacementModel {
 
     /** Returns random nodes, which are first taken from {@code preferredIds}, or from all but one of them. */
     private List<Integer> drawNodes(List<Integer> preferredIds) {
-        List<Integer> kept = new ArrayList<>(preferredIds);
+        List<Integer> retainedIds = new ArrayList<>(preferredIds);
         List<Integer> all =
                 new ArrayList<>(IntStream.rangeClosed(1, nodeCount).boxed().toList());
-        Collections.shuffle(kept, simulation.getRandom());
+        Collections.shuffle(retainedIds, simulation.getRandom());
         Collections.shuffle(all, simulation.getRandom());
-        return unite(kept.subList(kept.isEmpty() ? 0 : simulation.getRandom().nextInt(2), kept.size()), all)
+        return unite(
+                        retainedIds.subList(
+                                retainedIds.isEmpty()
+                                        ? 0
+                                        : simulation.getRandom().nextInt(2),
+                                retainedIds.size()),
+                        all)
                 .subList(0, simulation.drawElement(sizes));
     }
 

@@ -42,7 +42,8 @@ final class ZoneNode {
 
     ZoneNode(SimulatedProcess process, SimulatedNetwork network, Supplier<ClusterView> views) {
         this.process = process;
-        candidates = new CandidateRole(process, process.createScheduler("partitions"), meters);
+        candidates = new CandidateRole(
+                process, process.createScheduler("partitions"), new HeapLedger(process.getMaxHeapBytes()), meters);
         coordinator = new CoordinatorRole(new ZoneServices(
                 process.getNodeId(),
                 process,
