@@ -25,14 +25,17 @@ final class CutPacer {
 
     private static final int MAX_STRIDE = 2;
 
-    /** A tick visits most dense trucks however short it is. */
+    /** The longest stride of a dense zone, whose tick visits most dense trucks however few epochs it covers. */
     private static final int MAX_DENSE_STRIDE = 4;
 
     // Threads keep the ticks of a hot zone short, but each evaluates most of its trucks. See journal/parallel-ticks.md.
     private static final double MAX_CORES_BELOW_STRIDE_4 = 2;
     private static final double MAX_CORES_BELOW_STRIDE_8 = 5;
 
-    /** A zone returns to the shorter stride, which costs about half as much again, below this share of those limits. */
+    /**
+     * A zone returns to the shorter stride once it uses less than this share of the cores that raised the stride. The
+     * shorter one costs about 1.5 times as much.
+     */
     private static final double RETURN_CORES_SHARE = 0.6;
 
     /** A longer time between two cuts was a pause of this node, which says nothing about a partition. */

@@ -42,7 +42,7 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
         /** Supersedes the streams of all earlier requests, also on other links. */
         StreamId id;
 
-        /** Those of the last announcement, or 0 before the first. */
+        /** The ids of the engine and of the stream in the last announcement, or 0 before the first. */
         long engineId;
 
         long remoteId;

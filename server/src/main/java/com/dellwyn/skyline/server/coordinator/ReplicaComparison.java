@@ -13,8 +13,8 @@ import java.util.OptionalInt;
  */
 final class ReplicaComparison {
     /**
-     * In ticks of the schedule, like a round. A shorter stall costs less than the build of an engine on a replica that no zone
-     * reads yet.
+     * A replica lags once it is this many ticks of the schedule behind another. A shorter stall costs less than
+     * building an engine on a replica that no zone reads yet.
      */
     private static final int MAX_LAG_TICKS = 9;
 

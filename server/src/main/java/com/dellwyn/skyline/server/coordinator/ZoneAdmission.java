@@ -27,7 +27,10 @@ final class ZoneAdmission {
     /** A zone that failed for lack of memory waits this long at most. Only a new attempt shows whether it has shrunk. */
     private static final long RESTART_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
 
-    /** A zone keeps the slots of the trucks that its filters hide later, at about 1 KB each. */
+    /**
+     * The heap per truck that a zone may load without filters. It keeps the slots of the trucks that its filters hide
+     * later, at about 1 KB each.
+     */
     private static final long HEAP_BYTES_PER_FIRST_WAVE_TRUCK = 10 << 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(ZoneAdmission.class);
@@ -38,7 +41,10 @@ final class ZoneAdmission {
     private static final long MAX_BACKOFF_NS = RESTART_TIMEOUT_NS / 2;
     private static final long MIN_ZONE_BYTES = 4 << 20;
 
-    /** Of the zones that no client waits for. After a node's failure, all of its evaluators are replaced at once. */
+    /**
+     * The most concurrent loads of zones that no client waits for. After a node's failure, all of its evaluators are
+     * replaced at once.
+     */
     private static final int MAX_BACKGROUND_LOAD_COUNT = 2;
 
     /** Long enough for idle zones to be evicted. */

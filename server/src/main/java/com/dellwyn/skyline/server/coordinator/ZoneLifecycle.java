@@ -208,7 +208,7 @@ final class ZoneLifecycle {
     }
 
     private boolean advanceCut() {
-        // In a busy zone this tick was queued before their task.
+        // Moves run first, because in a busy zone this tick was queued before their own task.
         queries.runMoves();
         long startNs = services.runtime().getMonotonicNs();
         backlog.startInput();

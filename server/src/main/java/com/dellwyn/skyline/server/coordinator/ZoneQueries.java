@@ -41,7 +41,10 @@ final class ZoneQueries {
     private static final int MAX_EXPLANATION_GROUP_SIZE = 16;
     private static final long EXPLANATION_GROUP_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** A query that another zone has served outlasts the restart of that zone's node. Its client knows that it is stale. */
+    /**
+     * How long a query that another zone has served waits for memory here. This outlasts the restart of that zone's
+     * node, and the client knows meanwhile that its answer is stale.
+     */
     private static final long ADMITTED_MEMORY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
 
     private final Zone zone;

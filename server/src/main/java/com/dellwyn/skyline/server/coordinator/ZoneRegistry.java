@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ZoneRegistry {
     private static final long UNASSIGNED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-    /** Control may have taken the zone away for lack of CPU time, and its gateways have moved on. */
+    /** How long an idle zone stays after control has taken it away. It is short, because the node may lack CPU time. */
     private static final long REASSIGNED_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Selectors are free text, so their zones cannot stay warm for ever. */
@@ -29,7 +29,10 @@ final class ZoneRegistry {
     /** Selectors with lists may each select the whole fleet, and a gateway's quota counts them for only this long. */
     private static final long LIST_SELECTOR_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
-    /** Nor can any number of them: each also costs memory in every partition, which no coordinator counts. */
+    /**
+     * The most selectors whose idle zones stay warm. Each also costs memory in every partition, which no coordinator
+     * counts.
+     */
     private static final int MAX_WARM_SELECTOR_COUNT = 64;
 
     /** A gateway that has lost its stream reopens its queries within this time. */

@@ -22,7 +22,10 @@ final class PortDrain {
     /** HAProxy's default takes three failed checks, 2 s apart. */
     private static final Duration DEFAULT_DELAY = Duration.ofSeconds(7);
 
-    /** Two successful probes whose distance is in this range show a load balancer. A start script stops at its first. */
+    /**
+     * Two successful probes whose interval is within these bounds indicate a load balancer. A start script stops at its
+     * first success.
+     */
     private static final long MIN_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long MAX_PROBE_GAP_NS = TimeUnit.SECONDS.toNanos(35);

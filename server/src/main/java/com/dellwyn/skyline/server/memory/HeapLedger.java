@@ -30,7 +30,9 @@ public final class HeapLedger {
     /** No zone may grow past this share, not even for the copy of an array. */
     private static final double MAX_TRANSIENT_SHARE = 0.95;
 
-    /** Against the lower limits of zones, the rest of the node counts with at least this share. */
+    /**
+     * When a zone is checked against the lower of these limits, the rest of the node counts with at least this share.
+     */
     private static final double MIN_OTHER_SHARE = 0.2;
 
     /** An engine's certificates are one array, of which a second exists while it grows or is compacted. */

@@ -23,7 +23,7 @@ public final class ZoneAccount implements MemoryBudget {
     private static final double MAX_QUERY_SHARE = 0.3;
     private static final double MAX_QUERY_SHARE_IF_FULL = 0.02;
 
-    /** Of the state that only saves time. */
+    /** The limit of a zone's caches, which only save CPU time. */
     private static final double MAX_CACHE_SHARE = 0.02;
 
     // A zone that grows by less in a tick, or queues less, is not the cause of a shortage.

@@ -24,7 +24,10 @@ public final class Sequences {
     /** Above every drawn base. After a loss of entries, a log continues at this plus the Unix time in milliseconds. */
     private static final long RECOVERY_BASE = BASE_SPACING * BASE_COUNT;
 
-    /** 2.5 years of skips. The rest of a base is for the entries until the next restart. */
+    /**
+     * The highest offset from a base that restarts may skip to, which is 2.5 years of skips. The rest of a base is for
+     * the entries until the next restart.
+     */
     private static final long MAX_RESTART_OFFSET = 80_000_000_000L;
 
     private static final long END_SEQUENCE = 1L << 53;
@@ -103,7 +106,7 @@ public final class Sequences {
                 && !mayHaveMoved(Math.min(sequence, knownSequence), Math.max(sequence, knownSequence));
     }
 
-    /** Like {@link #isForeign}, but either sequence may be the one from after a forced recovery. */
+    /** Like {@link #isForeign}, but either sequence may be the one from after a recovery. */
     public static boolean areOfDifferentLogs(long firstSequence, long secondSequence) {
         return isForeign(firstSequence, secondSequence) && isForeign(secondSequence, firstSequence);
     }

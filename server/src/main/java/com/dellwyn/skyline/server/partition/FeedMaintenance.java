@@ -73,7 +73,10 @@ final class FeedMaintenance implements AutoCloseable {
 
     private final Map<HostedPartition, RepairResult> results = new ConcurrentHashMap<>();
 
-    /** The longer timeouts of nodes that are up, but did not send a page in time. A quick page ends one. */
+    /**
+     * By node, the raised timeout of one that is up but did not send a page in time. It is removed when a page arrives
+     * quickly.
+     */
     private final Map<Integer, Duration> readTimeouts = new ConcurrentHashMap<>();
 
     /** {@code partitions} is a live, thread-safe view. */

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * gateway with few updates gets few hints. Thread-safe. See journal/update-routing.md.
  */
 final class OwnerHints {
-    /** A gateway knows every truck when it has sent updates for this fraction of the fleet. */
+    /** A gateway gets this many hints per operation, so it knows every owner after updates for 1/32 of the fleet. */
     private static final int HINTS_PER_OPERATION = 32;
 
     /** Bounds the time for which one batch occupies the groups' thread. */

@@ -18,7 +18,10 @@ public enum Phase {
     COMMIT,
     /** At a gateway, from the response until a query's zone has sent a cut with the update. It overlaps the next four. */
     PROPAGATION,
-    /** At a leader, from the application of an entry until a tick of the partition's engine takes it. */
+    /**
+     * At a replica that streams candidates, from the application of an entry until a tick of the partition's engine
+     * takes it.
+     */
     SEAL_WAIT,
     /** That tick. */
     SEAL,

@@ -141,11 +141,11 @@ public final class FeedReader {
                 case SKIPPED ->
                     throw createOutOfRange(
                             request,
-                            "skipped that sequence at a restart, so its entry was lost in a restore or a forced recovery, or is of another cluster. Start again from an export");
+                            "skipped that sequence at a restart, so its entry was lost in a restore or a recovery, or is of another cluster. Start again from an export");
                 case RECOVERED ->
                     throw createOutOfRange(
                             request,
-                            "may have lost trucks and updates in a forced recovery at sequence %d, which no change shows. Start again from an export"
+                            "may have lost trucks and updates in a recovery at sequence %d, which no change shows. Start again from an export"
                                     .formatted(page.getThrough()));
                 case RESTORING -> throw RestoreGate.RESTORING.asRuntimeException();
                 case EXPIRED -> isExpired = true;

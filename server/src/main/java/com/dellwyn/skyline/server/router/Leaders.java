@@ -39,7 +39,7 @@ public final class Leaders {
     /** A poll that is unanswered for this time stays open, and the next follows {@link #MAX_POLL_DELAY} later. */
     private static final Duration SLOW_POLL = Duration.ofSeconds(1);
 
-    /** No claim arrives over a link with a longer round trip. Nor does a leader outlast its longest timeout on one. */
+    /** A poll over a link with a longer round trip fails. Raft keeps no leader on such a link either. */
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);

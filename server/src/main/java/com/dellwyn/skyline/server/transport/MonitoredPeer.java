@@ -60,7 +60,10 @@ final class MonitoredPeer {
         }
     }
 
-    /** Returns whether a ping has been unanswered for half of its timeout. Only their responses count for a while. */
+    /**
+     * Returns whether a ping has been unanswered for half of its timeout. For the next {@link #EXPIRY_MS}, only the
+     * response to a ping shows that the peer is reachable.
+     */
     boolean pollUnresponsive() {
         echoesRequiredUntilMs = clockMs + EXPIRY_MS;
         return !hasNewMessage && isPingLate;

@@ -185,7 +185,7 @@ final class LossyRecoveryScenario {
             assertThat(history.writes.stream()
                             .filter(write -> write.isAcknowledged() && write.partition() == partition)
                             .count())
-                    .as("updates that were acknowledged without a forced recovery")
+                    .as("updates that were acknowledged without a recovery")
                     .isZero();
             var _ = stopNodes(machines);
         }

@@ -44,7 +44,7 @@ final class LossyRecoveryTest {
                     operator.startNodes(hostIds);
                     simulation.runFor(Duration.ofSeconds(5));
                     assertThat(operator.tryStoreFleet(1))
-                            .as("updates without a forced recovery")
+                            .as("updates without a recovery")
                             .isFalse();
                     CompletableFuture<StatusResponse> status =
                             operator.cluster.getNode(1).agent.getAdmin().getStatus();

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A forced recovery loses the entries of a handoff in its source, its target or both, which run on different nodes. */
+/** A recovery loses the entries of a handoff in its source, its target or both, which run on different nodes. */
 final class LostHandoffTest {
     private static final int TRUCK_COUNT = 10;
     private static final double WEST_LON = -120;

@@ -20,8 +20,8 @@ final class SingleEventScenario {
         POWER_LOSS(1_000, 2_000),
 
         /**
-         * A power loss and an immediate start, which leave half-open streams to a node that answers pings. A gateway that has
-         * not noticed the loss opens queries at the empty owner, which resets them.
+         * A power loss and an immediate start, which leave half-open streams to a node that answers pings. A gateway
+         * that has not noticed the loss opens queries at the empty evaluator, which resets them.
          */
         REBOOT(1_000, 2_000),
 
@@ -32,8 +32,8 @@ final class SingleEventScenario {
         INBOUND_LOSS(2_000, 3_000),
 
         /**
-         * Two nodes lose their link. Handoffs between their leaders wait, so writes have no bound. A query that leaves an owner
-         * after the takeover holds a cut that the fallback lacks.
+         * Two nodes lose their link. Handoffs between their leaders wait, so writes have no bound. A query can hold a
+         * cut that its next evaluator lacks.
          */
         LINK_LOSS(Long.MAX_VALUE, 3_000),
 

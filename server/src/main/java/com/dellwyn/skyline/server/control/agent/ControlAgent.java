@@ -94,7 +94,7 @@ public final class ControlAgent implements AutoCloseable {
     private volatile boolean started;
     private volatile boolean stopping;
 
-    /** Why a node with a cluster has last refused this one, or empty. */
+    /** The reason for which a node of an existing cluster last refused to let this one join, or empty. */
     private volatile String joinRefusal = "";
 
     private NodeReport acceptedReport = NodeReport.getDefaultInstance();
@@ -447,7 +447,8 @@ public final class ControlAgent implements AutoCloseable {
         if (PlacementClaims.hasLaterPlacement(options.getNodeId(), current, state)) {
             return;
         }
-        // Before the node is a member: a sole voter, which may be control's, first needs Raft's answer from its seeds.
+        // The directory is bound before this node is a member, because a group's only voter, which may be control's,
+        // starts only after its seeds have answered its Raft requests.
         if (!views.tryBindCluster(state.getClusterId())) {
             return;
         }

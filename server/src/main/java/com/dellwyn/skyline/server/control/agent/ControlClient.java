@@ -45,7 +45,10 @@ final class ControlClient implements ClusterAdmin {
     private static final long CALL_TIMEOUT_MS = 1500;
     private static final long OPERATOR_TIMEOUT_MS = 10_000;
 
-    /** A leader's election or a lost report takes less. */
+    /**
+     * The silence of control after which this node surveys the others. An election or a lost report causes a shorter
+     * one.
+     */
     private static final long MEMORY_SURVEY_DELAY_MS = 2000;
 
     /** A status is as large as the cluster, and waits for those of other gateways. */
@@ -204,7 +207,10 @@ final class ControlClient implements ClusterAdmin {
                 : reports.surveyNodes(view.getState());
     }
 
-    /** A leader without a state knows no node and decides nothing, so only its problems count. */
+    /**
+     * Returns {@code leaderStatus}. If the leader has no state yet, it knows no node, so this adds its problems to a
+     * survey of the nodes instead.
+     */
     private CompletableFuture<StatusResponse> completeStatus(StatusResponse leaderStatus) {
         return leaderStatus.getPartitionsCount() > 0
                 ? CompletableFuture.completedFuture(leaderStatus)

@@ -377,8 +377,9 @@ final class LocalReplicas {
     }
 
     /**
-     * A node can be silent to control alone, and a view can predate another failure. Two voters tolerate no failure, so a
-     * leader suspends exactly the voter that it does not hear itself.
+     * Returns whether {@code group} suspends other voters than {@code silentIds}, which this leader does not hear. A
+     * node can be silent to control alone, and a view can predate another failure. The two remaining voters tolerate no
+     * failure, so the leader must then keep the membership.
      */
     static boolean wouldLoseLiveVoter(GroupPlacement group, List<Integer> voterIds, List<Integer> silentIds) {
         Set<Integer> removedIds = Sets.difference(Set.copyOf(voterIds), Set.copyOf(StateView.getVoterNodeIds(group)));
@@ -387,7 +388,10 @@ final class LocalReplicas {
                 && !removedIds.equals(Set.copyOf(silentIds));
     }
 
-    /** A wait for other nodes is a problem of its own, and does not count. */
+    /**
+     * Returns whether {@code replica} has failed to become a caught-up voter within the timeout. The time in which it
+     * waits for other nodes does not count, because the status reports that separately.
+     */
     private boolean checkStalled(GroupPlacement group, Replica<?> replica) {
         if (!StateView.getVoterNodeIds(group).contains(nodeId)
                 || !replica.getAwaitedNodeIds().isEmpty()

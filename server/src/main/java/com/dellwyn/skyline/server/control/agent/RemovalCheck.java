@@ -40,7 +40,10 @@ final class RemovalCheck {
         return nowMs >= deadlineMs;
     }
 
-    /** Any control group with a leader supersedes an earlier one, whose state the views can replace. */
+    /**
+     * Returns whether the answers so far prove the removal. For the control group, the confirmed membership need not
+     * follow the local one, because the views can replace the state of an earlier control group.
+     */
     boolean isRemovalProven(int groupId) {
         // A copy, because calls complete on other threads meanwhile.
         Map<Integer, Membership> answers = new TreeMap<>();

@@ -35,7 +35,10 @@ final class RollbackFence {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackFence.class);
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
-    /** A rollback stops or pauses all nodes. One that has run for longer since must not be ended by old images of drained nodes. */
+    /**
+     * For how long after a start or a pause this node asks the seeds whether it is abandoned. A rollback stops or
+     * pauses all nodes, so a later verdict could only come from the old image of a drained node.
+     */
     private static final long CHECK_DURATION_MS = 60_000;
 
     /** After a longer pause, the other nodes may have been restored. */
@@ -66,8 +69,9 @@ final class RollbackFence {
     }
 
     /**
-     * Returns whether this node may report to {@code nodeId}. Restored nodes get until {@code isLeaderSilent} to elect their
-     * own control leader. Before its first state, their disks equal old disks of the later history. One thread only.
+     * Returns whether this node may report to {@code nodeId}. It reports to a node outside its view only if
+     * {@code isLeaderSilent}, so that restored nodes can first elect their own control leader. Until that leader
+     * commits a state, their disks cannot be distinguished from old disks of the later history. One thread only.
      */
     boolean mayReportTo(int nodeId, boolean isLeaderSilent) {
         if (isKnownNode(nodeId)) {
@@ -98,7 +102,7 @@ final class RollbackFence {
         if (isKnownNode(nodeId)) {
             return true;
         }
-        // That control group may need the local replica's answer to elect a leader.
+        // The control group of that view may need the local replica's answer to elect a leader, so store its addresses.
         addAddressHints(view);
         return false;
     }
@@ -194,8 +198,9 @@ final class RollbackFence {
     }
 
     /**
-     * A control group on old disks has forked too. This node knows most of its voters as control
-     * hosts. Fewer are not enough, because later nodes that have a majority can still list a restored node as a voter.
+     * Returns whether the view lists most control voters of {@code state} as control hosts. Such a group may have
+     * forked only because it runs on old disks. A minority proves nothing, because the nodes of an abandoned history
+     * can still list a restored node as a voter.
      */
     private boolean hasKnownControlMajority(ClusterState state) {
         Collection<Integer> voterIds = StateView.getVoterNodeIds(state.getControlGroup());
@@ -261,8 +266,9 @@ final class RollbackFence {
     }
 
     /**
-     * Such moves keep all hosts, and bring no log that could replace theirs, whichever history has planned them. They
-     * cannot continue until a leader among those hosts follows {@code state}.
+     * Returns whether the moves of {@code groupIds} in {@code state} keep all hosts, and add only empty replicas. Those
+     * bring no log that could replace the hosts' logs, whichever history has planned them. They cannot continue until a
+     * leader among the hosts follows {@code state}.
      */
     private boolean onlyAddsEmptyReplicas(ClusterState state, List<Integer> groupIds) {
         Map<Integer, List<Integer>> addedIdsByGroup = new TreeMap<>();

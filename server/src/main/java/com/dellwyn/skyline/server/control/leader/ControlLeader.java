@@ -55,7 +55,10 @@ final class ControlLeader {
     private final ClusterBootstrap bootstrap;
     private final ReportTable reports;
 
-    /** The highest version in the view of a member, which ignores states up to that. */
+    /**
+     * The highest state version that a member has reported. That member ignores all states up to it, so control skips
+     * past it.
+     */
     private final LongAccumulator maxViewVersion = new LongAccumulator(Math::max, 0);
 
     private final Map<Integer, Refusal> refusalsByNode = new ConcurrentSkipListMap<>();
@@ -101,7 +104,10 @@ final class ControlLeader {
         return stateMachine.getLeaderTerm() == term;
     }
 
-    /** Must precede the first report, so that every confirmed view on a restored copy has forked from the later history. */
+    /**
+     * Commits a state that records this leadership. It must precede the first report, so that a view which this leader
+     * confirms on a restored copy has visibly forked from the abandoned history.
+     */
     void beginLeadership() {
         ClusterState stored = stateMachine.getState();
         ClusterState view = views.get().getState();
@@ -288,8 +294,9 @@ final class ControlLeader {
     }
 
     /**
-     * A node is heard only once its view fits {@code state}. Until then a member counts as silent. The members do not know
-     * the address of any other node, so a log of an abandoned history cannot pass the rejoin gate.
+     * Returns the response to {@code report} if the sender's view does not fit {@code state} yet, or empty if the
+     * report counts. A member counts as silent until then. A node that is no member stays unknown to the members, so
+     * its log, which may be of an abandoned history, cannot pass their rejoin gates.
      */
     private Optional<ReportResponse> findDeferral(NodeReport report, ClusterState state) {
         if (state.getVersion() == 0 || report.getStateVersion() == 0) {

@@ -246,7 +246,10 @@ public final class RecoveryPlanner {
                 .map(Holder::nodeId);
     }
 
-    /** Only the source can win the first election, so equal logs take turns. */
+    /**
+     * Returns the node with the most up-to-date log of {@code groupId}. That node wins the first election, so ties
+     * rotate by group, which spreads the leaders.
+     */
     private Optional<Holder> findBestHolder(int groupId) {
         List<Holder> holders = new ArrayList<>(holdersByGroup.get(groupId));
         Collections.rotate(holders, groupId);
@@ -268,7 +271,10 @@ public final class RecoveryPlanner {
                 .orElseThrow();
     }
 
-    /** The first is the source. Control adds the replicas that are still missing. */
+    /**
+     * Returns the voters of the rebuilt group, starting with the node whose log it continues. Control later adds the
+     * missing replicas.
+     */
     private List<Integer> selectVoters(GroupPlacement placement) {
         int groupId = placement.getGroupId();
         List<Integer> voterIds = Stream.concat(

@@ -21,7 +21,10 @@ final class Coordinators {
     /** After a memory shortage, a node gets no successors of resized zones for this long, and evacuated ones only if no other node can. */
     private static final long SHORTAGE_SUCCESSOR_COOLDOWN_MS = 60_000;
 
-    /** Balancing gives it no zone for this long, or it would return the zones that have just left. */
+    /**
+     * After a memory shortage, balancing gives a node no zone for this long. It would otherwise move back the zones
+     * that have just left.
+     */
     private static final long SHORTAGE_MOVE_COOLDOWN_MS = 10 * 60_000;
 
     // A node's reserve is the smaller of these shares of its cores and of its evaluators' CPU time. Work arrives in

@@ -32,7 +32,7 @@ final class CpuModel {
     /** Each half of a zone repeats the work for its far candidates. */
     static final double HALF_ZONE_SHARE = 0.6;
 
-    // What a port with wide clouds takes once its trucks report.
+    // The estimates for a zone with a port of wide clouds, once its trucks report.
     private static final double DENSE_CORES = 1.3;
     private static final double DENSE_CORES_PER_QUERY = 0.0012;
 

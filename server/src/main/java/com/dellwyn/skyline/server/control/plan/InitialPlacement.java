@@ -27,7 +27,7 @@ final class InitialPlacement {
     /** Larger partitions have more witnesses, and each further one lengthens every cut. */
     private static final int MAX_DEFAULT_PARTITION_COUNT = 128;
 
-    /** For all roles, with a partition of 50,000 trucks that report every 5 s. */
+    /** The cores that all roles together need for one partition of 50,000 trucks that report every 5 s. */
     private static final double CORES_PER_PARTITION = 3.5;
 
     /** By node, its peers, each once per shared partition. */
@@ -88,7 +88,10 @@ final class InitialPlacement {
         }
     }
 
-    /** Counts the partitions that {@code nodeId} shares with {@code keptIds}, and more than all for a peer too many. */
+    /**
+     * Returns the number of partitions that {@code nodeId} shares with {@code keptIds}. Each new pair that would exceed
+     * {@link #PEER_COUNT} adds {@code partitionCount}, which outweighs any sharing.
+     */
     private int computeCost(int nodeId, List<Integer> keptIds, int partitionCount) {
         int cost = 0;
         for (int keptId : keptIds) {

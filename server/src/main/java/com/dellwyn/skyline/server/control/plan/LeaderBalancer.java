@@ -100,7 +100,9 @@ final class LeaderBalancer {
         return transfers;
     }
 
-    /** Such a node would return a leadership at once. */
+    /**
+     * Returns whether the other clocks outvote that of {@code nodeId}. It would transfer any leadership away at once.
+     */
     private boolean hasOutvotedClock(int nodeId) {
         return observation
                 .findReport(nodeId)

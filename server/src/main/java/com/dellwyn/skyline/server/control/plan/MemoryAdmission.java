@@ -41,7 +41,10 @@ public final class MemoryAdmission {
                 .keySet());
     }
 
-    /** A silent node must load the rows that the other replicas of its partitions have, unless it is being drained. */
+    /**
+     * Returns the memory that each silent node will need at its return, from the other replicas of its partitions.
+     * Omits draining nodes.
+     */
     private static SortedMap<Integer, ReplicaMemory> estimateSilentNodes(ClusterState state, Observation observation) {
         SortedMap<Integer, ReplicaMemory> memories = new TreeMap<>();
         List<Member> silentMembers = state.getMembersList().stream()

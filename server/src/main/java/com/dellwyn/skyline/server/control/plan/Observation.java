@@ -40,7 +40,10 @@ public final class Observation {
     /** Reports at this rate take about a tenth of a small machine's core. */
     private static final long REPORTS_PER_SECOND = 60;
 
-    /** Views spread with the responses to reports, so larger clusters exceed that rate instead. */
+    /**
+     * The longest interval that {@link #REPORTS_PER_SECOND} may cause. Views spread with the responses to reports, so
+     * larger clusters exceed that rate.
+     */
     private static final long MAX_BUDGETED_INTERVAL_MS = 1250;
 
     private static final long REPORT_INTERVAL_MS_PER_NODE = 2;
@@ -194,7 +197,10 @@ public final class Observation {
         return Roles.isActive(member, role) && isAvailableFor(member, role);
     }
 
-    /** Only the roles with replicas need a disk. */
+    /**
+     * Returns whether {@code member} can work in {@code role}. A storage failure excludes it only from the roles with
+     * replicas.
+     */
     static boolean isAvailableFor(Member member, String role) {
         return isAvailable(member) && !lacksStorage(member, role);
     }

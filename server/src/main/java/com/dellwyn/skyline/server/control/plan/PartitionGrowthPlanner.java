@@ -130,7 +130,10 @@ public final class PartitionGrowthPlanner {
                 .build();
     }
 
-    /** A restore and a repair each need the same partitions from start to end. */
+    /**
+     * Returns whether every partition serves, and none is in a restore or a repair, which both need a fixed set of
+     * partitions.
+     */
     private static boolean canGrow(ClusterState state, Observation observation) {
         return state.getPartitionsList().stream()
                 .allMatch(group -> group.getGeneration() > 0

@@ -138,7 +138,10 @@ public final class Planner {
                 transfers);
     }
 
-    /** From then on, no partition is founded again, so the nodes may accept updates. */
+    /**
+     * Ends the initialization once every partition has had a leader. No partition is founded again afterwards, so the
+     * nodes may accept updates.
+     */
     private static ClusterState endInitializationIfDue(ClusterState state) {
         return state.getInitializing()
                         && state.getPartitionsList().stream().allMatch(group -> group.getGeneration() > 0)

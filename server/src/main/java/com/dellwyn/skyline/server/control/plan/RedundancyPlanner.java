@@ -18,7 +18,11 @@ import java.util.function.Predicate;
  * where one is missing. No change takes away the only evaluator that can serve a shard.
  */
 final class RedundancyPlanner {
-    /** A promotion sends dense members again, and a second evaluator costs nearly as much as a first, so the order rarely changes. */
+    /**
+     * A shard's evaluators change their order only if the second node's load as a first evaluator is below this share
+     * of the first node's. The share is low because a promotion sends dense members again, and a second evaluator costs
+     * nearly as much as a first.
+     */
     private static final double MAX_UNEVEN_FIRST_SHARE = 0.6;
 
     private final ShardTable table;

@@ -13,13 +13,16 @@ import java.util.function.IntPredicate;
 
 /** The row bytes that each node will hold once its assigned replicas have arrived, and the heap that it has for them. */
 public final class ReplicaCapacity {
-    /** For a move that only improves the placement. It must not make a node refuse new trucks. */
+    /** The limit for a move that only improves the placement. Such a move must not make a node refuse new trucks. */
     static final double REBALANCE_HEAP_SHARE = 0.98 * RowLimits.NEW_TRUCK_HEAP_SHARE;
 
-    /** For a move that restores or preserves a copy. It must not make a node refuse updates of known trucks. */
+    /**
+     * The limit for a move that restores or preserves a copy. Such a move must not make a node refuse updates of known
+     * trucks.
+     */
     static final double REPAIR_HEAP_SHARE = 0.95 * RowLimits.GROWTH_HEAP_SHARE;
 
-    /** The partition pool grows while its mean is above this. */
+    /** The partition pool grows while its rows take more than this share of its heaps. */
     private static final double POOL_HEAP_SHARE = 0.7 * RowLimits.NEW_TRUCK_HEAP_SHARE;
 
     private final Map<Integer, Long> heapBytesByNode = new HashMap<>();

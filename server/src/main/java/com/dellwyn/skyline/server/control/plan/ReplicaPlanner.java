@@ -142,7 +142,7 @@ final class ReplicaPlanner {
         return group;
     }
 
-    /** A node that a move was about to drop is a better third voter than none. */
+    /** Replaces {@code silentId} by a running node that was about to leave the group, or else suspends it. */
     private GroupPlacement removeSilentVoter(GroupPlacement group, int silentId, List<Integer> keptIds) {
         return group.getLeavingNodeIdsList().stream()
                 .filter(id -> isRunning(id, group) && !selector.sharesMachine(id, keptIds))

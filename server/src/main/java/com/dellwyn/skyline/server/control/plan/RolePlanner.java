@@ -139,7 +139,10 @@ final class RolePlanner {
         return members;
     }
 
-    /** Every pool also gets three live machines in up to three sites, even if they must work in two roles. */
+    /**
+     * Adds nodes to the pool of {@code role} until it has {@code targetCoreCount} cores. It also gets three live
+     * machines in up to three sites, even if those must work in two roles.
+     */
     private void fillPool(String role, int targetCoreCount) {
         while (true) {
             List<Member> pool = members.stream()

@@ -42,7 +42,9 @@ final class ShardTable {
     /** The weight of the candidates that every zone gets from far away. Lighter shards are empty, and never loaded. */
     static final double BASE_WEIGHT = 0.25;
 
-    /** Loaded zones change nodes only for a load below this share of their node's, since the measured loads vary. */
+    /**
+     * A loaded zone moves only to a node whose load is below this share of its own node's, because measured loads vary.
+     */
     static final double MAX_UNEVEN_LOAD_SHARE = 0.7;
 
     private static final double EMPTY_WEIGHT = 0.001;
@@ -85,7 +87,10 @@ final class ShardTable {
         }
     }
 
-    /** One without queries is cold: a new evaluator would not load it. */
+    /**
+     * Adds a shard for each of {@code placements}. A fixed zone without queries counts as cold, because a new evaluator
+     * would not load it.
+     */
     void addFixedZones(List<FixedZonePlacement> placements, ZoneActivity activity) {
         for (FixedZonePlacement placement : placements) {
             boolean isWarm = activity.hasQueries(placement.getZone());

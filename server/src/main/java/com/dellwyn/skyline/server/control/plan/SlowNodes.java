@@ -30,10 +30,16 @@ final class SlowNodes {
     /** The most lag that one round counts, so that a few late rounds mark no node. */
     private static final long MAX_ROUND_LAG_MS = 2_500;
 
-    /** By then, a node that has reported to a new control leader without a gap may take work. */
+    /**
+     * How long {@link #inheritedProcessIds} counts. By then, a node that has reported to the new leader without a gap
+     * may take work anyway.
+     */
     private static final long INHERITANCE_DURATION_MS = 15_000;
 
-    /** Exceeds the lag of the nodes that load the work of a slow one. */
+    /**
+     * The cluster counts as overloaded after it has lacked capacity for this long. The nodes that take over a slow
+     * node's work lag for less.
+     */
     private static final long MIN_OVERLOAD_DURATION_MS = 30_000;
 
     private static final long MIN_EXCLUSION_MS = 2 * 60_000;
@@ -128,7 +134,10 @@ final class SlowNodes {
                         .isPresent();
     }
 
-    /** Every round trip ends at the control leader, so it then says nothing about the sender. */
+    /**
+     * Returns whether the control leader's node is slow. The round trips of reports then say nothing about their
+     * senders.
+     */
     private static boolean isControlLeaderSlow(List<Member> members, Observation observation) {
         return observation.findLeader(ReplicaHost.CONTROL_GROUP_ID).stream()
                 .map(Observation.GroupLeader::nodeId)

@@ -22,18 +22,22 @@ import java.util.stream.Stream;
  */
 record TruckSite(FacePoint centre, double margin, boolean isDistinct) {
     private static final double CELL_SIDE = 2 * Samples.MIN_TILE_SIDE;
-    // In cells, of the squares of a site's trucks and of their surroundings.
+    // The radii, in cells, of the square that holds a site's trucks and of the square of its surroundings.
     private static final int INNER_RADIUS = 1;
     private static final int OUTER_RADIUS = 4;
     private static final int INNER_CELL_COUNT = (2 * INNER_RADIUS + 1) * (2 * INNER_RADIUS + 1);
-    /** To the median cell of the surroundings, which other sites do not raise. A normal distribution with σ = 5 km has 2.4. */
+    /**
+     * The least ratio of a site's density to that of the median surrounding cell, which other sites do not raise. A
+     * normal distribution with σ = 5 km has 2.4.
+     */
     private static final double MIN_DENSITY_RATIO = 3;
 
     private static final double DISTINCT_FACTOR = 1.4;
 
     private static final int MIN_EXTENT_METERS = 400;
 
-    // The margin is their sum. It reaches beyond the clouds, to where most of the trucks have witnesses.
+    // A site's margin is the sum of the following terms. It reaches beyond the clouds, to where most of the trucks have
+    // witnesses.
     private static final double MARGIN_IN_INTERQUARTILE_RANGES = 1.5;
     private static final double MARGIN_IN_EXTENTS = 2;
 

@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 
 /** Draws the dividers of the zone map around the {@link TruckSite}s. New zones have no evaluators yet. */
 final class ZoneDividers {
-    // Of a site's margin: a new divider keeps the first, and an existing one the second, so sampling noise moves none.
+    // The shares of a site's margin that a new divider and an existing one must leave free. They differ so that
+    // sampling noise moves no divider.
     private static final double NEW_MARGIN_SHARE = 0.9;
     private static final double KEPT_MARGIN_SHARE = 0.7;
 

@@ -138,7 +138,10 @@ final class ZonePlanner {
         }
     }
 
-    /** An evacuation that lacks memory ends only if it has another target, because the next round would otherwise repeat it. */
+    /**
+     * Returns whether {@code change} must leave the planned map, because a successor cannot load or has timed out. An
+     * evacuation to a node without memory stays unless another node has some, because the next round would repeat it.
+     */
     private boolean isAbandoned(ZoneChange change) {
         boolean isOptional = change.current().getLeaves().stream()
                 .flatMap(leaf -> leaf.values().stream())

@@ -20,7 +20,10 @@ record ZoneSize(int truckLimit, boolean isCountFitted) {
     private static final int MAX_TRUCK_LIMIT = 150_000;
     private static final int TRUCKS_PER_CORE = 37_500;
 
-    /** With fewer, one evaluator more or one that is twice as costly saturates a node while the others idle. */
+    /**
+     * The evaluators that each coordinator should have. With fewer, one extra or costly evaluator saturates a node
+     * while the others are idle.
+     */
     private static final int EVALUATORS_PER_NODE = 4;
 
     /** A zone may take 30% of a heap, and has two to three candidates of about 1 KB for each truck in its tile. */

@@ -84,7 +84,10 @@ public final class PlacementClaims {
                 .anyMatch(group -> isConfirmed(group, state.getVersion(), observation));
     }
 
-    /** A leader with a later placement would have refused {@code stateVersion}. */
+    /**
+     * Returns whether the leader of {@code group} has applied {@code stateVersion}, and its members fit the placement.
+     * A leader with a later placement would have refused that version.
+     */
     private static boolean isConfirmed(GroupPlacement group, long stateVersion, Observation observation) {
         return observation
                 .findLeader(group.getGroupId())

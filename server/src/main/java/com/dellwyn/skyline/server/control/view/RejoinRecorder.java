@@ -40,7 +40,10 @@ public final class RejoinRecorder implements RejoinGuard {
         return false;
     }
 
-    /** A node that the view does not list may lead the group in the history that the restore has abandoned. */
+    /**
+     * Refuses a sender outside the view while the group is unconfirmed, because it may lead the group in an abandoned
+     * history.
+     */
     @Override
     public boolean acceptsSender(int groupId, int senderNodeId) {
         return !views.getUnconfirmedGroupIds().contains(groupId)

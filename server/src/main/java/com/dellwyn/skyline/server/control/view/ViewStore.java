@@ -52,7 +52,7 @@ public final class ViewStore implements Supplier<ClusterView> {
     /** See {@link StoredState#getUnconfirmedGroupIdsList}. */
     private final Set<Integer> unconfirmedGroupIds = new ConcurrentSkipListSet<>();
 
-    /** Their value at the last attempt to write the file. */
+    /** The value of {@link #unconfirmedGroupIds} at the last attempt to write the file. */
     private volatile Set<Integer> savedGroupIds = Set.of();
 
     private volatile boolean isViewConfirmed;
@@ -64,7 +64,7 @@ public final class ViewStore implements Supplier<ClusterView> {
 
     private volatile boolean isCurrent;
 
-    /** Of the first view that control has confirmed to this process. */
+    /** The partition count of the first view that control has confirmed to this process. */
     private volatile int firstPartitionCount = Integer.MAX_VALUE;
 
     private volatile boolean isSingleNodeConfirmed;

@@ -32,7 +32,7 @@ public final class AnswerHistory {
     private static final long MAX_LOG_BYTES =
             Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 256);
 
-    /** About the largest reset. */
+    /** The most missed changes that a resumption sends. The largest reset has about this size. */
     private static final int MAX_RESUMED_BYTES = 2 << 20;
 
     /** Beyond this many, the detached queries number at most the peak of the attached ones, so churn cannot pile them up. */
@@ -126,7 +126,8 @@ public final class AnswerHistory {
             served.buffer.lastAddress = source.buffer.lastAddress;
             served.buffer.moveEndAddress = source.buffer.moveEndAddress;
         } else {
-            // Its scan may select other trucks than the source has, so the source's history is not its own.
+            // The new window's scan may select other trucks than the source holds, so it takes only the source's
+            // digest, and not its history.
             served.buffer.digests.current = Objects.requireNonNull(source.buffer.digests).current;
         }
         return new Resumption(served, changes, revertedIds);

@@ -245,7 +245,10 @@ public final class DeltaBuffer implements AnswerSink {
         return changes;
     }
 
-    /** A field for the buffer would cost the collector a card per delta. */
+    /**
+     * Returns the calling thread's buffer. Storing it in a field would dirty one card of the garbage collector for each
+     * delta.
+     */
     private PackedChanges borrowBuffer() {
         PackedChanges buffer = THREAD_BUFFERS.get();
         if (!isDeltaStarted) {

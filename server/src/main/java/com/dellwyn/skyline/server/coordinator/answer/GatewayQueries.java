@@ -244,7 +244,7 @@ public final class GatewayQueries {
                     .createQuery());
         }
         if (!served.spec.equals(command.getSpec())) {
-            // All deltas are in one frame, so no client receives the first alone.
+            // The deltas of the resumption and of the move share a frame, so no client receives only the first.
             group.addMove(() -> startMove(served, command));
         }
         return served;

@@ -68,7 +68,10 @@ final class OneShotBudget<K> {
 
         int pendingCount;
 
-        /** They were admitted at an estimate that has proved too low. */
+        /**
+         * Refuses the queries that wait for their start, because they were admitted at an estimate that has proved too
+         * low.
+         */
         void refuseWaitingQueries() {
             List<Permit> refused = List.copyOf(waitingPermits);
             waitingPermits.clear();
@@ -171,7 +174,7 @@ final class OneShotBudget<K> {
     Permit admitQuery(K key, long nowNs) {
         refillBalance(nowNs);
         Client client = clients.computeIfAbsent(key, _ -> new Client());
-        // The half makes a client heavy also when it is alone, and leaves a reserve for those that arrive.
+        // Halving the equal share makes even a single client heavy, and leaves a reserve for new clients.
         boolean isHeavy = client.usage > rate / 2 / clients.size();
         long debtNs = computeDebtNs(isHeavy ? balance : lightBalance);
         if (debtNs > (isHeavy ? MAX_DELAY_NS : MAX_DEBT_NS)

@@ -60,7 +60,10 @@ public final class ConnectionGuard extends ChannelDuplexHandler implements Anony
     private boolean isPaused;
     private boolean isPollScheduled;
 
-    /** Armeria also pauses reading, for a body that is not consumed. This is its setting during a pause of the guard. */
+    /**
+     * Whether Armeria would read now. It also pauses reading, for an unconsumed body, so the guard restores this value
+     * after its own pause.
+     */
     private boolean isReadRequested;
 
     public ConnectionGuard(Channel channel, AnonymousBudget budget, LongSupplier nanoClock) {

@@ -47,7 +47,7 @@ public final class PartialCommandBudget {
     public final class Account {
         private final BytePool.Account bytes;
 
-        // They describe the current chunk.
+        // These two fields describe the current chunk.
         private boolean hasEndedCommand;
         private int fragmentCount;
 

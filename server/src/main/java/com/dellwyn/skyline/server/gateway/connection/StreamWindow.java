@@ -19,7 +19,10 @@ public final class StreamWindow {
     /** A client that grants nothing for this long may be waiting for the reserve to be used. */
     public static final long EXHAUSTION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
-    /** Clients usually grant more once half of the window is used, which the other responses must be able to reach. */
+    /**
+     * The reserve is at most the window divided by this. Clients usually grant more once half of the window is used, so
+     * the other responses must be able to use that half.
+     */
     private static final int RESERVE_DIVISOR = 4;
 
     private static final int MAX_RESERVE_BYTES = 256 << 10;

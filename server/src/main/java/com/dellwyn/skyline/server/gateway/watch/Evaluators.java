@@ -87,7 +87,8 @@ final class Evaluators {
             }
         }
         for (int nodeId : route.evaluatorIds()) {
-            // The first evaluator has outlasted the one that is gone. Its replacement lacks the client's cut.
+            // The evaluator that published the client's cut is gone. The first one in the route is its twin, whereas
+            // its replacement lacks that cut.
             if (heldEvaluatorId >= 0 && links.contains(linksByNodeId.apply(nodeId))) {
                 return linksByNodeId.apply(nodeId);
             }

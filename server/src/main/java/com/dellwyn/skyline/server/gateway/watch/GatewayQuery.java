@@ -30,7 +30,10 @@ final class GatewayQuery {
     /** How long a first answer may wait for a fresh cut. */
     private static final long FIRST_ANSWER_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
-    /** The clients of an isolated gateway have left by then, also those that only react to stale frames. */
+    /**
+     * The longest time for which the first delta of a source that may be isolated is withheld. By then an isolated
+     * gateway's clients have left, also those that react only to stale frames.
+     */
     private static final long ISOLATION_HOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final int MIN_BACKLOG_LIMIT_BYTES = 64 << 10;

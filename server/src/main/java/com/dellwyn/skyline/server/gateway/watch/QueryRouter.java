@@ -26,7 +26,7 @@ final class QueryRouter {
     /** A source that lags by this much is replaced even if that resets the query. */
     private static final long MAX_LAG_NS = TimeUnit.MILLISECONDS.toNanos(1_200);
 
-    /** The same for a source that has been outside its route for this long. */
+    /** A source that has been outside its route for this long is replaced even if that resets the query. */
     private static final long RELOCATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long SHADOW_RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
@@ -283,7 +283,9 @@ final class QueryRouter {
         }
     }
 
-    /** Returns whether only an event can call for another step. A shadow's first answer is one. */
+    /**
+     * Returns whether the query needs no further routing until an event occurs, such as the first answer of its shadow.
+     */
     private static boolean isSettled(Opening source, Evaluators evaluators) {
         Opening shadow = source.query.shadow;
         return source.isStreaming

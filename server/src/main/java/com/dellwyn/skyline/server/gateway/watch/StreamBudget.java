@@ -18,10 +18,16 @@ final class StreamBudget {
     static final long SUSPENSION_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
     static final long RESET_DELAY_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** A stream that holds less ends only after twice the delay, when the end of the larger ones has not been enough. */
+    /**
+     * A stalled stream that holds fewer bytes is reset only after twice {@link #RESET_DELAY_NS}, if resetting the
+     * larger ones has not been enough.
+     */
     static final int MIN_RESET_BYTES = 64 << 10;
 
-    /** Progress protects a stream for this long per message, unless it would keep new streams from their answers. */
+    /**
+     * For this long per message, a stream that reads slowly does not count as stalled, unless it would keep new streams
+     * from their answers.
+     */
     static final long MAX_READ_NS = TimeUnit.SECONDS.toNanos(60);
 
     private static final int MIN_PROGRESS_BYTES = 64 << 10;
@@ -29,7 +35,10 @@ final class StreamBudget {
     /** Most changes of an account are smaller, and so do not touch the shared counter. */
     private static final int GRANULE_BYTES = 4 << 10;
 
-    /** From these multiples of the limit, a stream that has read nothing gets no first answer. */
+    /**
+     * A stream that has read nothing gets no first answer with details above the first multiple of the limit, and none
+     * at all above the second.
+     */
     private static final int DETAILS_LIMIT_FACTOR = 2;
 
     private static final int HARD_LIMIT_FACTOR = 4;

@@ -203,7 +203,10 @@ final class WatchLoop {
         session.startFlush();
     }
 
-    /** Queues with the coordinators' messages, so neither a backlog nor a stall of this thread counts as their silence. */
+    /**
+     * Checks the links. It runs in the same queue as the coordinators' messages, so neither a backlog nor a stall of
+     * this thread counts as their silence.
+     */
     private void maintainLinks() {
         isMaintenanceScheduled = false;
         long elapsedNanos = services.getMonotonicNs() - lastMaintenanceNanos;

@@ -88,7 +88,7 @@ final class FeedSegment {
             buildIndex();
         }
         long sequence = startSequence == 0 ? getLastKnownSequence() : startSequence;
-        // The file may be ahead of a replaying log, and from after its forced recovery.
+        // The file may be ahead of a replaying log, and from after its recovery.
         return Sequences.areOfDifferentLogs(sequence, knownSequence);
     }
 

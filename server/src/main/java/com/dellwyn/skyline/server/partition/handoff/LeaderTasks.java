@@ -43,7 +43,10 @@ public final class LeaderTasks {
     private static final Duration MIN_EXPIRY_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MIN_AGE_ENTRY_INTERVAL = Duration.ofSeconds(1);
 
-    /** A restart of all replicas loses about one part in this many of the leadership before it. */
+    /**
+     * The interval of empty entries is the duration of the leadership divided by this, which bounds the share of the
+     * age that a restart loses.
+     */
     private static final int AGE_ENTRY_DIVISOR = 20;
 
     private final NodeRuntime runtime;
@@ -131,9 +134,9 @@ public final class LeaderTasks {
     }
 
     /**
-     * A restart of all replicas loses the age since the last entry, so frequent ones would prevent expiry in an idle
-     * partition. One that has restarted before commits empty entries, whose interval grows with the leadership until the
-     * scans are more frequent.
+     * Commits empty entries at a growing interval, until that reaches {@code maxInterval}, at which the scans record
+     * the age. A restart of all replicas loses the age since the last entry, so without these entries frequent restarts
+     * would prevent all expiry in an idle partition.
      */
     private void recordAgeUntil(Duration maxInterval) {
         long startMs = runtime.getMonotonicMs();

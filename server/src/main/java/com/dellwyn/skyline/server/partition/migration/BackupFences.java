@@ -47,7 +47,10 @@ final class BackupFences {
         return lowerBackup(update, floorMs - 1, floorMs);
     }
 
-    /** Returns {@code row} with the fence of the exported {@code update}, and above the times that it lowers in that. */
+    /**
+     * Returns {@code row} with its fence raised to that of the exported {@code update}. If the times of {@code update}
+     * need a correction, the fence also covers those.
+     */
     static byte[] fenceBackup(byte[] row, FieldUpdate update, long nowMs) {
         long loweredMs = update.getTimes().getLoweredMs();
         boolean isLowered = needsCorrection(update, row, nowMs) && !precedesFence(update, row);

@@ -20,9 +20,10 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * The newest time and the backup fence of each truck whose tombstone this directory has deleted. Grants carry them to the truck's next
- * row, so that no older update restores the truck. Beyond a limit a removal stays in an overflow row, because rows are
- * captured and snapshotted without a copy. Formats 4 and 5 evicted the oldest times instead, and one bound remains of them.
+ * The newest time and the backup fence of each truck whose tombstone this directory has deleted. Grants carry them to
+ * the truck's next row, so that no older update restores the truck. Beyond {@link #MAX_TRUCK_COUNT}, format 6 keeps a
+ * removal in an overflow row, because rows are captured without a copy. Formats 4 and 5 evicted the oldest removals
+ * instead, and kept only the newest evicted time.
  */
 final class ExpiredRemovals {
     /** The time, on the partition's age, for which formats 1 to 6 kept the row of an absent truck. */

@@ -63,7 +63,8 @@ final class WrongTimeMarks {
         Rows.setFlag(prepared, LegacyRows.WRONG_TIMES_MARKED_FLAG, false);
         Rows.setFlag(prepared, Rows.CLOCK_TIME_FLAG, true);
         if (loweredMs <= fenceMs) {
-            // The row's own correction has set its fence. Below the export's, the marked values give way.
+            // The row's own correction has set its fence. Lowering that below the export's fence lets the export
+            // replace the marked values.
             LegacyRows.setBackupFenceMs(prepared, hasMarkedTimes(update, row) ? loweredMs : loweredMs - 1);
         }
         long[] timesMs = UpdateRules.getAllTimesMs(update);
@@ -102,8 +103,8 @@ final class WrongTimeMarks {
     }
 
     private static byte[] markWrongTimes(byte[] row, long nowMs, long ageMs) {
-        // Until the clock assigns a time again, every unmarked wrong time is that of a live update: the newest plus 1
-        // ms.
+        // Until the clock assigns a time again, each unmarked wrong time comes from a live update, which got the newest
+        // time plus 1 ms.
         boolean isMarked =
                 Rows.hasFlag(row, LegacyRows.WRONG_TIMES_MARKED_FLAG) && !Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG);
         if (isMarked || !hasWrongTime(row, nowMs, ageMs)) {

@@ -25,7 +25,10 @@ public final class CurrentRules implements FormatRules {
     /** The formats that expired removals did so after at least this much of a partition's age. */
     private static final long MIN_EXPIRED_REMOVAL_AGE_MS = Duration.ofHours(24).toMillis();
 
-    /** Above the difference of confirmed clocks. Below the interval of evictions, so the watermark cannot outrun the clock. */
+    /**
+     * How far a carrier's send time may be ahead. This exceeds the difference of two confirmed clocks, and is below the
+     * interval of evictions, so the watermark cannot outrun the clock.
+     */
     private static final long MAX_CARRIER_LEAD_MS = 1_500;
 
     private final PartitionState state;
@@ -103,8 +106,9 @@ public final class CurrentRules implements FormatRules {
     }
 
     /**
-     * A send time can become the watermark, which refuses the updates of all writers, so a carrier's must not be far ahead.
-     * Every partition refuses the time 0. An update with a time of its own only cancels an earlier one, and must still do so.
+     * Limits the send time of a carrier's update. A send time can become the watermark, which refuses the updates of
+     * all writers. So one that is too far ahead becomes 0, which every partition refuses. An update with a time of its
+     * own uses its number only to cancel an earlier update, and gets the highest allowed send time instead.
      */
     @Override
     public FieldUpdate limitSendTime(FieldUpdate update) {

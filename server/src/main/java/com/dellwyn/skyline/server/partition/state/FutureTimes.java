@@ -22,9 +22,10 @@ public final class FutureTimes {
     }
 
     /**
-     * Lowers the times that are later than the row's last update by the present clock. The newest must still be ahead, and
-     * supersede a current {@code observedAtMs} that is closer to that clock than to the one that assigned it.
-     * A server's clock must have assigned some time of {@code row}.
+     * Corrects {@code row} after the clock has stepped back, by lowering the times that are later than the row's last
+     * update on the present clock. That happens only if the row's newest time is still ahead, and would supersede an
+     * {@code observedAtMs} that is closer to the present clock than to the earlier one. A server's clock must have
+     * assigned some time of {@code row}.
      */
     public static byte[] correctStep(byte[] row, long observedAtMs, long nowMs, long ageMs) {
         if (Rows.getNewestTimeMs(row) < Math.max(observedAtMs, nowMs + MAX_CLOCK_ERROR_MS)) {

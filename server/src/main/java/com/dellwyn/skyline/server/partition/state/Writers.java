@@ -50,7 +50,7 @@ public final class Writers {
      */
     private static final int MAX_IDLE_BULK_WRITER_COUNT = 256;
 
-    /** Beyond this many, they are evicted at once. */
+    /** Beyond this many writers with a filter, such writers are evicted at once. */
     private static final int MAX_BULK_WRITER_COUNT = 2_000;
 
     /** How far a send time may be ahead of the clock. A client's own wrong time is refused, because it would raise the watermark. */

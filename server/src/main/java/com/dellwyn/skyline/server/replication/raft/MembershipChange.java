@@ -152,7 +152,10 @@ final class MembershipChange {
         }
     }
 
-    /** With an old disk of the sole voter, such a node would restore the membership that they shared. */
+    /**
+     * Returns whether {@code learnerId} may not have stored its demotion. Together with an old disk of the sole voter,
+     * it would restore their earlier membership.
+     */
     private boolean mayBeUnawareOfDemotion(int learnerId) {
         return !addedLearnerIds.contains(learnerId)
                 && group.getMatchIndex(learnerId)

@@ -24,7 +24,7 @@ final class PeerTimeouts {
     /** A delay that all nodes share, as in an overload, must cause no election. */
     private static final int MIN_LAG_RATIO = 4;
 
-    /** The resolution and the capacity of the times of unacknowledged batches. */
+    /** The send times of unacknowledged batches are recorded at most this often. */
     private static final long MIN_SEND_SPACING_MS = 20;
 
     private static final int MAX_SEND_TIME_COUNT = 256;

@@ -90,7 +90,8 @@ final class PreVoteArbiter {
 
     boolean shouldDrop(int senderNodeId, RaftEnvelope envelope, GroupState local, long nowMs) {
         if (envelope.getVoteResult().getPreVote() && envelope.getVoteResult().getGranted()) {
-            // It answers a request from before the vote, and MicroRaft would count it for the term after the winner's.
+            // This grant answers a request from before this replica's vote. MicroRaft would count it for the term after
+            // the winner's.
             return nowMs < votePauseEndMs;
         }
         if (!envelope.getVoteRequest().getPreVote() || nowMs >= contendingUntilMs) {

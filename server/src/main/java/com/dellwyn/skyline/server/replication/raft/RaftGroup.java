@@ -165,7 +165,10 @@ public final class RaftGroup {
         }
     }
 
-    /** Does what the next heartbeat would. By then the takeovers of zones saturate the node, and votes time out. */
+    /**
+     * Starts the pre-vote that the next heartbeat would start. By then the work of the failover may saturate the node,
+     * and votes would time out.
+     */
     private void startPreVoteIfLeaderless() {
         if (getState().role() == RaftRole.FOLLOWER
                 && getState().leader() != null

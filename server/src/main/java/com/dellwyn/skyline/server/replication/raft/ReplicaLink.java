@@ -214,7 +214,7 @@ final class ReplicaLink implements Transport {
         currentAppend = RaftEnvelope.Append.getDefaultInstance();
     }
 
-    /** Only a forced recovery without this node gives a leader other entries at indices that are committed here. */
+    /** Only a recovery without this node gives a leader other entries at indices that are committed here. */
     private boolean contradictsCommittedEntries(RaftEnvelope.Append append) {
         long commitIndex = group.getState().commitIndex();
         long previousIndex = append.getPrevious().getIndex();

@@ -74,7 +74,7 @@ class RestartsTest {
                 .isGreaterThan(200 * Duration.ofDays(365).toSeconds());
     }
 
-    /** A forced recovery, or a clock that is wrong by years, moves the log out of its base. */
+    /** A recovery, or a clock that is wrong by years, moves the log out of its base. */
     @ParameterizedTest
     @CsvSource({"0, 1", "10000, 0"})
     void logInTheRecoveryRangeRefusesCursorsOfOtherBases(int downtimeDays, int incarnation) {
