@@ -4,7 +4,7 @@
 
 Version 0.6.0 held 5 of 11 independently written fleets at the full load, and all of the benchmark's own. Only descriptions and figures of
 the other six were available. Speed work needs workloads that fail for the same causes, and one command that shows what a single change does to each.
-The next target, 1,000,000 updates/s, had no workload either. [The manual](../docs/dev/benchmark.md#workloads) describes the result.
+The next target, 1,000,000 updates/s, had no workload either. [The manual](../docs/dev/workloads.md) describes the result.
 
 All figures are single runs of the engine and server of 0.6.0, on a virtual machine with 32 Intel Xeon vCPUs. **The machine was shared**, at a load average of 30 to 80.
 CPU times of equal runs differed by up to 25%.

@@ -204,7 +204,7 @@ The targets are set for one machine of 32 cores, and the figures are those of th
 | 16 GB for all nodes | no |
 | Move p99 within 100 ms | only on `independent` |
 | First answer p99 within 250 ms, or 500 ms at the port | only on `independent` and `depot` |
-| The worst of 200 draws of the [sweep](../docs/dev/benchmark.md#sweep) costs at most 5 times the median | [no](partial-certificates.md#results) |
+| The worst of 200 draws of the [sweep](../docs/dev/engine-benchmark.md#sweep) costs at most 5 times the median | [no](partial-certificates.md#results) |
 | `resurface`: no refetch when one dominant truck vanishes | not measured by itself; all events of the window caused 55 |
 | `overlap`: twice the trucks cost at most 2.5 times the CPU time | not measured on a cluster |
 | Scale 3 and scale 10 | not measured at these commits |

@@ -130,3 +130,13 @@ Trials against the old cuts, none of them in the product.
 | An empty message every 500 ms from a gateway to each coordinator | 4 of 360 (1.1%) |
 
 The model overstates this fault: each call has its own connection, and a machine can restart in 30 ms.
+
+## Runs of many seeds
+
+CI runs only the first few seeds. A seed names a run only for one commit.
+
+| commit | scenario | seeds | result |
+| --- | --- | --- | --- |
+| 43e4f94 | replication, with assertions on | 100,001 to 200,000 | All passed, in about 7 minutes on 8 vCPUs of an AMD EPYC VM. |
+| b7faa94 | cluster, random faults | 30,000,001 to 30,002,500 | All passed. |
+| b7faa94 | cluster, single events | 30,007,501 to 30,012,000 | All passed. An earlier commit had [a rare miss](cluster-recovery.md#open) of the bound after a link loss. |
