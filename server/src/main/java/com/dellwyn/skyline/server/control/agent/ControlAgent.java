@@ -21,7 +21,6 @@ import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.FoundingStatus;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
-import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ProcessIdentity;
 import com.dellwyn.skyline.server.proto.ReplicaMemory;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
@@ -57,17 +56,6 @@ public final class ControlAgent implements AutoCloseable {
 
     /** Up to this many nodes, one without a state reports at every poll, which shortens the start. */
     private static final int MAX_EAGER_REPORTER_COUNT = 8;
-
-    /** With the leaderships and the gateway, a stop takes less than the 30 s that Kubernetes allows by default. */
-    private static final long ZONE_HANDOVER_TIMEOUT_MS = 13_000;
-
-    private static final long MAX_LEADERSHIP_SPACING_MS = 8000;
-
-    /** A busy successor builds the certificates and the streams of about this many trucks per millisecond. */
-    private static final long REBUILT_TRUCKS_PER_MS = 20;
-
-    private static final long LEADERSHIP_HANDOVER_TIMEOUT_MS = 2000;
-    private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final NodeRuntime runtime;
     private final ControlOptions options;
@@ -213,13 +201,12 @@ public final class ControlAgent implements AutoCloseable {
         return failure;
     }
 
-    /** Hands over the node's warm zones and then its leaderships, which takes about 32 s at most. */
+    /** Hands over the node's warm zones and then its leaderships, which takes 25 s at most. */
     @Override
     public void close() {
         stopping = true;
         if (started) {
-            long timeoutMs = ZONE_HANDOVER_TIMEOUT_MS + MAX_LEADERSHIP_SPACING_MS + 2 * LEADERSHIP_HANDOVER_TIMEOUT_MS;
-            runtime.completeOnTimeout(stopped.thenApply(_ -> true), false, Duration.ofMillis(timeoutMs))
+            runtime.completeOnTimeout(stopped.thenApply(_ -> true), false, ShutdownHandover.TIMEOUT)
                     .join();
         }
         service.close();
@@ -232,9 +219,15 @@ public final class ControlAgent implements AutoCloseable {
                 runtime.sleepFor(Duration.ofMillis(getReportIntervalMs() / POLLS_PER_REPORT));
             }
             if (joined.isDone()) {
-                handOverZones();
-                spaceOutPartitionTransfers();
-                handOverLeaderships();
+                new ShutdownHandover(
+                                options.getNodeId(),
+                                views,
+                                roles,
+                                replicas,
+                                this::pollLeader,
+                                this::hasRecentAcceptance,
+                                runtime)
+                        .handOverWork();
             }
         } catch (InterruptedException | RuntimeException | Error e) {
             failure.completeExceptionally(e);
@@ -320,9 +313,12 @@ public final class ControlAgent implements AutoCloseable {
                                 .filter(view -> view.getVersion() == 0)
                                 .isPresent())) {
             // The stored log is then the only source of a view.
-
             replicas.openReplica(ReplicaHost.CONTROL_GROUP_ID, options.getFounderIds());
         }
+    }
+
+    private boolean hasRecentAcceptance() {
+        return runtime.getMonotonicMs() - acceptedAtMs < 2 * getReportIntervalMs();
     }
 
     private boolean isLeaderSilent() {
@@ -422,11 +418,12 @@ public final class ControlAgent implements AutoCloseable {
         leaderAnswerMs = runtime.getMonotonicMs();
         acceptedAtMs = runtime.getMonotonicMs();
         response.getTransfersList()
-                .forEach(transfer -> replicas.transferLeadership(transfer.getGroupId(), transfer.getTargetNodeId()));
+                .forEach(transfer -> replicas.getLeaderships()
+                        .transferLeadership(transfer.getGroupId(), transfer.getTargetNodeId()));
         if (report.getStateVersion() > 0
                 && report.getStateVersion() == response.getStateVersion()
                 && (!stopping || replicas.isVoterChangeDue(views.get()))) {
-            replicas.changeMemberships(views.get());
+            replicas.getLeaderships().changeMemberships(views.get());
         }
     }
 
@@ -476,59 +473,6 @@ public final class ControlAgent implements AutoCloseable {
                 : Optional.of("data_dir belongs to cluster id %s, but control has %s".formatted(boundId, clusterId));
         refusal.ifPresent(this::recordRefusal);
         return refusal.isEmpty();
-    }
-
-    private void handOverZones() throws InterruptedException {
-        long startMs = runtime.getMonotonicMs();
-        do {
-            pollLeader();
-            runtime.sleepFor(HANDOVER_POLL_INTERVAL);
-        } while ((isZoneHandoverPending() || replicas.isVoterChangeDue(views.get()))
-                && runtime.getMonotonicMs() - acceptedAtMs < 2 * getReportIntervalMs()
-                && runtime.getMonotonicMs() - startMs < ZONE_HANDOVER_TIMEOUT_MS);
-    }
-
-    /** Waits for a view that shows this node as stopping, since that view also shows which others are. */
-    private boolean isZoneHandoverPending() {
-        StateView view = views.get();
-        return view.findMember(options.getNodeId()).filter(Member::getStopping).isEmpty()
-                || (hasSuccessor(Roles.COORDINATOR)
-                        && roles.getZoneLoads().stream().anyMatch(load -> load.getQueryCount() > 0));
-    }
-
-    /** Returns the pause before the transfer of one of {@code partitionCount} partitions, which has {@code truckCount}. */
-    static long computeTransferPauseMs(long truckCount, int partitionCount) {
-        return Math.min(truckCount / REBUILT_TRUCKS_PER_MS, MAX_LEADERSHIP_SPACING_MS / partitionCount);
-    }
-
-    /** With one evaluator per zone, the streams follow the leaders, and every cut waits for the slowest new source. So leaders move one at a time. The first pause lets the moved queries open. */
-    private void spaceOutPartitionTransfers() throws InterruptedException {
-        List<PartitionLoad> loads = views.get().getZoneReplicaCount() == 1 ? roles.getPartitionLoads() : List.of();
-        long dueMs = runtime.getMonotonicMs();
-        for (int index = 0; index < loads.size() && hasSuccessor(Roles.PARTITION); index++) {
-            dueMs += computeTransferPauseMs(loads.get(index).getTruckCount(), loads.size());
-            while (runtime.getMonotonicMs() < dueMs - HANDOVER_POLL_INTERVAL.toMillis()) {
-                pollLeader();
-                runtime.sleepFor(HANDOVER_POLL_INTERVAL);
-            }
-            replicas.transferToSuccessor(views.get(), loads.get(index).getPartition(), index);
-        }
-    }
-
-    private boolean hasSuccessor(String role) {
-        return views.get().getState().getMembersList().stream()
-                .anyMatch(
-                        member -> member.getNodeId() != options.getNodeId() && Observation.isAssignable(member, role));
-    }
-
-    private void handOverLeaderships() throws InterruptedException {
-        long startMs = runtime.getMonotonicMs();
-        for (int attempt = 0;
-                runtime.getMonotonicMs() - startMs < LEADERSHIP_HANDOVER_TIMEOUT_MS
-                        && replicas.transferAllLeaderships(views.get(), attempt);
-                attempt++) {
-            runtime.sleepFor(HANDOVER_POLL_INTERVAL);
-        }
     }
 
     private long getReportIntervalMs() {

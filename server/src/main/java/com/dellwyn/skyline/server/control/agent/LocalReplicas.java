@@ -1,10 +1,8 @@
 package com.dellwyn.skyline.server.control.agent;
 
-import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.leader.ControlService;
 import com.dellwyn.skyline.server.control.plan.FailedReplicas;
-import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.control.view.ControlOptions;
 import com.dellwyn.skyline.server.control.view.Lineage;
 import com.dellwyn.skyline.server.control.view.LocalRoles;
@@ -20,7 +18,6 @@ import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
-import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.grpc.BindableService;
@@ -36,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -46,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes this node's Raft replicas, and the membership of the groups that it leads, follow a view. One thread only. */
+/** Opens and deletes this node's Raft replicas as a view assigns them, and reports their state. One thread only. */
 final class LocalReplicas {
     private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
 
@@ -56,6 +52,7 @@ final class LocalReplicas {
     private final LocalRoles roles;
     private final ControlService controlService;
     private final Map<Integer, Replica<?>> replicas = new ConcurrentSkipListMap<>();
+    private final LocalLeaderships leaderships;
     private final NodeRuntime runtime;
     private final MembershipExchange memberships;
     private final Map<Integer, RemovalCheck> removalChecks = new HashMap<>();
@@ -70,9 +67,6 @@ final class LocalReplicas {
     /** By group, since when the placement has had this node as a voter while its replica was not a caught-up one. */
     private final Map<Integer, Long> catchUpStartsMs = new HashMap<>();
 
-    /** The membership change or leadership transfer in progress, by group. */
-    private final Map<Integer, CompletableFuture<?>> operations = new HashMap<>();
-
     /** By group, the leaving nodes of the last view. */
     private final Map<Integer, List<Member>> leavingMembers = new HashMap<>();
 
@@ -82,8 +76,13 @@ final class LocalReplicas {
         memberships = new MembershipExchange(this::findReplica, channels, runtime);
         unopenedGroupIds.addAll(roles.getRecoveredGroupIds());
         this.nodeId = nodeId;
+        leaderships = new LocalLeaderships(nodeId, Collections.unmodifiableMap(replicas));
         this.roles = roles;
         this.controlService = controlService;
+    }
+
+    LocalLeaderships getLeaderships() {
+        return leaderships;
     }
 
     BindableService getMembershipService() {
@@ -213,9 +212,8 @@ final class LocalReplicas {
     }
 
     /**
-     * Also opens the stored replicas that {@code view} does not assign, because their groups may still need them.
-     * A partition is founded only if
-     * {@code isViewConfirmed}, because a view from before its first leader can be of any age.
+     * Also opens the stored replicas that {@code view} does not assign, because their groups may still need them. A
+     * partition is founded only if {@code isViewConfirmed}, because a view from before its first leader can be of any age.
      */
     void openAssignedReplicas(StateView view, boolean isViewConfirmed) {
         for (int groupId = ReplicaHost.CONTROL_GROUP_ID;
@@ -298,64 +296,17 @@ final class LocalReplicas {
         roles.deleteReplica(groupId);
         replicas.remove(groupId);
         unopenedGroupIds.remove(groupId);
-        operations.remove(groupId);
+        leaderships.onReplicaDeleted(groupId);
         catchUpStartsMs.remove(groupId);
         removalChecks.remove(groupId);
-    }
-
-    /** The control leader must have just confirmed {@code view}: an older one could undo a completed move. */
-    void changeMemberships(StateView view) {
-        replicas.forEach((groupId, replica) -> {
-            GroupPlacement group = view.getPlacement(groupId);
-            List<Integer> targetIds = StateView.getVoterNodeIds(group);
-            if (isIdleLeader(groupId, replica)
-                    && belongsToPlacement(view, groupId, replica)
-                    && !Set.copyOf(replica.getMemberNodeIds()).equals(Set.copyOf(targetIds))
-                    && !wouldLoseLiveVoter(group, replica.getMemberNodeIds(), replica.getSilentNodeIds())) {
-                trackOperation(groupId, "membership change to nodes " + targetIds, replica.changeMembers(targetIds));
-            }
-        });
-    }
-
-    void transferLeadership(int groupId, int targetId) {
-        Replica<?> replica = replicas.get(groupId);
-        if (replica != null && isIdleLeader(groupId, replica)) {
-            trackOperation(groupId, "leadership transfer to node " + targetId, replica.transferLeadership(targetId));
-        }
-    }
-
-    /** Starts a transfer of each leadership, and returns whether any is left that another node could take. */
-    boolean transferAllLeaderships(StateView view, int attempt) {
-        int startedCount = 0;
-        for (int groupId : replicas.keySet()) {
-            startedCount += transferToSuccessor(view, groupId, startedCount + attempt) ? 1 : 0;
-        }
-        return startedCount > 0;
-    }
-
-    /** Returns whether this node leads the group and has a successor. Consecutive {@code index} values rotate through those. */
-    boolean transferToSuccessor(StateView view, int groupId, int index) {
-        String role = groupId == ReplicaHost.CONTROL_GROUP_ID ? Roles.CONTROL : Roles.PARTITION;
-        List<Integer> successorIds = view.getPlacement(groupId).getTargetNodeIdsList().stream()
-                .filter(id -> id != nodeId
-                        && view.findMember(id)
-                                .filter(member -> Observation.isAssignable(member, role))
-                                .isPresent())
-                .sorted()
-                .toList();
-        Replica<?> replica = replicas.get(groupId);
-        if (replica == null || !isLeader(replica) || successorIds.isEmpty()) {
-            return false;
-        }
-        transferLeadership(groupId, successorIds.get(index % successorIds.size()));
-        return true;
     }
 
     List<ReplicaReport> createReports(StateView view) {
         List<ReplicaReport> reports = new ArrayList<>();
         replicas.forEach((groupId, replica) -> reports.add(ReplicaReport.newBuilder()
                 .setGroupId(groupId)
-                .setLeader(isLeader(replica) && (groupId != ReplicaHost.CONTROL_GROUP_ID || controlService.hasState()))
+                .setLeader(leaderships.isLeader(replica)
+                        && (groupId != ReplicaHost.CONTROL_GROUP_ID || controlService.hasState()))
                 .setCaughtUp(replica.isCaughtUp())
                 .addAllAwaitedNodeIds(replica.getAwaitedNodeIds())
                 .addAllDamagedNodeIds(replica.getDamagedNodeIds())
@@ -365,27 +316,16 @@ final class LocalReplicas {
                 .setSnapshotFailure(Objects.requireNonNullElse(replica.getSnapshotFailure(), ""))
                 .setStalled(checkStalled(view.getPlacement(groupId), replica))
                 .addAllMemberNodeIds(
-                        isIdleLeader(groupId, replica) && !needsLeavingReplica(groupId, replica)
+                        leaderships.isIdleLeader(groupId, replica) && !needsLeavingReplica(groupId, replica)
                                 ? replica.getMemberNodeIds()
                                 : List.of())
                 .build()));
         reports.removeIf(report -> !isAssigned(view, report.getGroupId())
                 && !report.getAbandoned()
                 && !(report.getLeader()
-                        && belongsToPlacement(view, report.getGroupId(), getReplica(report.getGroupId()))));
+                        && LocalLeaderships.belongsToPlacement(
+                                view, report.getGroupId(), getReplica(report.getGroupId()))));
         return reports;
-    }
-
-    /**
-     * Returns whether {@code group} suspends other voters than {@code silentIds}, which this leader does not hear. A
-     * node can be silent to control alone, and a view can predate another failure. The two remaining voters tolerate no
-     * failure, so the leader must then keep the membership.
-     */
-    static boolean wouldLoseLiveVoter(GroupPlacement group, List<Integer> voterIds, List<Integer> silentIds) {
-        Set<Integer> removedIds = Sets.difference(Set.copyOf(voterIds), Set.copyOf(StateView.getVoterNodeIds(group)));
-        return group.getSuspendedNodeIdsCount() > 0
-                && !removedIds.isEmpty()
-                && !removedIds.equals(Set.copyOf(silentIds));
     }
 
     /**
@@ -440,7 +380,7 @@ final class LocalReplicas {
         Replica<?> replica = getReplica(groupId);
         RemovalCheck check = removalChecks.get(groupId);
         if (check != null && !check.hasExpired(runtime.getMonotonicMs())) {
-            return check.isRemovalProven(groupId) && !isLeader(replica);
+            return check.isRemovalProven(groupId) && !leaderships.isLeader(replica);
         }
         if (replica.getMembershipIndex().isPresent()) {
             removalChecks.put(
@@ -453,11 +393,6 @@ final class LocalReplicas {
                             runtime.getMonotonicMs()));
         }
         return false;
-    }
-
-    /** A replica whose voters are all outside the placement may have another log, which must not reach the hosts. */
-    private static boolean belongsToPlacement(StateView view, int groupId, Replica<?> replica) {
-        return !Collections.disjoint(StateView.getHostNodeIds(view.getPlacement(groupId)), replica.getMemberNodeIds());
     }
 
     private Replica<?> getReplica(int groupId) {
@@ -474,28 +409,5 @@ final class LocalReplicas {
 
     boolean isAssigned(StateView view, int groupId) {
         return StateView.getHostNodeIds(view.getPlacement(groupId)).contains(nodeId);
-    }
-
-    private boolean isLeader(Replica<?> replica) {
-        return replica.getLeaderNodeId().equals(OptionalInt.of(nodeId));
-    }
-
-    private boolean isIdleLeader(int groupId, Replica<?> replica) {
-        CompletableFuture<?> operation = operations.get(groupId);
-        return isLeader(replica) && (operation == null || operation.isDone());
-    }
-
-    private void trackOperation(int groupId, String description, CompletableFuture<Void> operation) {
-        operations.put(groupId, operation.whenComplete((_, error) -> {
-            if (error == null) {
-                LOG.info("Group {}: the {} is complete", groupId, description);
-            } else {
-                LOG.info(
-                        "Group {}: the {} is incomplete: {}",
-                        groupId,
-                        description,
-                        Status.fromThrowable(error).getDescription());
-            }
-        }));
     }
 }

@@ -6,7 +6,7 @@ import com.dellwyn.skyline.server.proto.GroupPlacement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class LocalReplicasTest {
+class LocalLeadershipsTest {
     @Test
     void leaderSuspendsAVoterOnlyIfItAloneIsSilent() {
         List<Integer> voterIds = List.of(1, 2, 3);
@@ -15,12 +15,13 @@ class LocalReplicasTest {
                 .addSuspendedNodeIds(3)
                 .build();
 
-        assertThat(LocalReplicas.wouldLoseLiveVoter(group, voterIds, List.of(3)))
+        assertThat(LocalLeaderships.wouldLoseLiveVoter(group, voterIds, List.of(3)))
                 .isFalse();
-        assertThat(LocalReplicas.wouldLoseLiveVoter(group, voterIds, List.of())).isTrue();
-        assertThat(LocalReplicas.wouldLoseLiveVoter(group, voterIds, List.of(2)))
+        assertThat(LocalLeaderships.wouldLoseLiveVoter(group, voterIds, List.of()))
                 .isTrue();
-        assertThat(LocalReplicas.wouldLoseLiveVoter(group, voterIds, List.of(2, 3)))
+        assertThat(LocalLeaderships.wouldLoseLiveVoter(group, voterIds, List.of(2)))
+                .isTrue();
+        assertThat(LocalLeaderships.wouldLoseLiveVoter(group, voterIds, List.of(2, 3)))
                 .isTrue();
     }
 }
