@@ -116,14 +116,14 @@ class HoldTest {
     void onlyItsSubjectOrAnAdminChangesAHold() {
         owner.createTruck(ID, 0);
         sendCommand(createHold("a").setTtlMs(1_000));
-        ByteString stranger = ByteString.copyFromUtf8("stranger");
+        ByteString otherSubject = ByteString.copyFromUtf8("stranger");
 
-        assertThat(sendCommand(createHold("a").setSubject(stranger))).isEqualTo("OTHER_SUBJECT");
-        assertThat(sendCommand(createRelease("a").setSubject(stranger))).isEqualTo("OTHER_SUBJECT");
-        assertThat(sendCommand(createHold("a").setSubject(stranger).setAdmin(true)))
+        assertThat(sendCommand(createHold("a").setSubject(otherSubject))).isEqualTo("OTHER_SUBJECT");
+        assertThat(sendCommand(createRelease("a").setSubject(otherSubject))).isEqualTo("OTHER_SUBJECT");
+        assertThat(sendCommand(createHold("a").setSubject(otherSubject).setAdmin(true)))
                 .isEqualTo(OK);
         assertThat(sendCommand(createHold("a"))).isEqualTo(OK);
-        assertThat(sendCommand(createRelease("a").setSubject(stranger).setAdmin(true)))
+        assertThat(sendCommand(createRelease("a").setSubject(otherSubject).setAdmin(true)))
                 .isEqualTo(OK);
         assertThat(isInAnswers()).isTrue();
     }

@@ -157,7 +157,8 @@ public final class Planner {
         for (Member member : state.getMembersList()) {
             int nodeId = member.getNodeId();
             boolean isDown = member.getDown() || observation.hasTimedOut(nodeId);
-            boolean hasLeft = observation.hasTimedOut(nodeId) && (member.getDraining() || isGone(nodeId, observation));
+            boolean hasLeft =
+                    observation.hasTimedOut(nodeId) && (member.getDraining() || isPresumedLost(nodeId, observation));
             // A cluster of one node could not grow again.
             if (!hasLeft || busyIds.contains(nodeId) || remainingCount <= MIN_SHRUNKEN_MEMBER_COUNT) {
                 members.put(nodeId, member.toBuilder().setDown(isDown).build());
@@ -231,7 +232,7 @@ public final class Planner {
         RolePlanner planner = new RolePlanner(
                 state.getMembersList(),
                 state.getControlGroup().getTargetNodeIdsList(),
-                nodeId -> isGone(nodeId, observation),
+                nodeId -> isPresumedLost(nodeId, observation),
                 new ReplicaCapacity(state.getPartitionsList(), observation.getLiveReports()));
         planner.growBusyPools(observation, history);
         List<Member> members = LanePlanner.assignLanes(planner.planRoles(
@@ -260,7 +261,7 @@ public final class Planner {
                         role,
                         state.getMembersList(),
                         observation,
-                        nodeId -> isGone(nodeId, observation),
+                        nodeId -> isPresumedLost(nodeId, observation),
                         new FailedReplicas(
                                 state.getMembersList(),
                                 groups,
@@ -271,7 +272,7 @@ public final class Planner {
                 .planGroups(groups);
     }
 
-    private boolean isGone(int nodeId, Observation observation) {
+    private boolean isPresumedLost(int nodeId, Observation observation) {
         return observation.hasTimedOut(nodeId)
                 && observation.getSilenceMs(nodeId) >= TimeUnit.SECONDS.toMillis(policy.getReplacementDelaySeconds());
     }

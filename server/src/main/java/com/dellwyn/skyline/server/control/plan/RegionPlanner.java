@@ -133,11 +133,11 @@ final class RegionPlanner {
                 .toArray();
         int[] regionCounts = new int[FacePoint.FACE_COUNT];
         for (int partition = 0; partition < partitionCount; partition++) {
-            int neediestFace = IntStream.range(0, FacePoint.FACE_COUNT)
+            int mostLoadedFace = IntStream.range(0, FacePoint.FACE_COUNT)
                     .boxed()
                     .max(Comparator.comparingDouble(face -> faceWeights[face] / (regionCounts[face] + 0.5)))
                     .orElseThrow();
-            regionCounts[neediestFace]++;
+            regionCounts[mostLoadedFace]++;
         }
         return KdTree.create(tile -> {
             int firstPartition = Arrays.stream(regionCounts, 0, tile.face()).sum();

@@ -68,7 +68,7 @@ public final class ReplicaCapacity {
     /** Returns whether the rows of {@code nodeId} stay within {@code heapShare} with a replica of {@code group}. */
     boolean canHost(int nodeId, GroupPlacement group, double heapShare) {
         long addedBytes = getAddedBytes(nodeId, group);
-        return addedBytes == 0 || hasRoom(nodeId, addedBytes, heapShare);
+        return addedBytes == 0 || fitsInHeap(nodeId, addedBytes, heapShare);
     }
 
     void addReplica(int nodeId, GroupPlacement group) {
@@ -81,7 +81,7 @@ public final class ReplicaCapacity {
     }
 
     private boolean refusesNewTrucks(int nodeId) {
-        return !hasRoom(nodeId, 0, RowLimits.NEW_TRUCK_HEAP_SHARE);
+        return !fitsInHeap(nodeId, 0, RowLimits.NEW_TRUCK_HEAP_SHARE);
     }
 
     /** Returns a filter of the nodes that would add memory which a partition pool of {@code poolIds} lacks. */
@@ -102,10 +102,10 @@ public final class ReplicaCapacity {
     }
 
     private boolean canHostAnyGroup(int nodeId) {
-        return hasRoom(nodeId, largestGroupBytes, REBALANCE_HEAP_SHARE);
+        return fitsInHeap(nodeId, largestGroupBytes, REBALANCE_HEAP_SHARE);
     }
 
-    private boolean hasRoom(int nodeId, long addedBytes, double heapShare) {
+    private boolean fitsInHeap(int nodeId, long addedBytes, double heapShare) {
         return rowBytesByNode.getOrDefault(nodeId, 0L) + addedBytes <= heapShare * getHeapBytes(nodeId);
     }
 

@@ -34,7 +34,7 @@ final class ReplicaPlanner {
 
     private final String role;
     private final Observation observation;
-    private final IntPredicate isGone;
+    private final IntPredicate isPresumedLost;
     private final FailedReplicas failures;
     private final long nextVersion;
     private final ReplicaSelector selector;
@@ -45,14 +45,14 @@ final class ReplicaPlanner {
             String role,
             List<Member> members,
             Observation observation,
-            IntPredicate isGone,
+            IntPredicate isPresumedLost,
             FailedReplicas failures,
             long nextVersion,
             ReplicaCapacity capacity) {
         this.capacity = capacity;
         this.role = role;
         this.observation = observation;
-        this.isGone = isGone;
+        this.isPresumedLost = isPresumedLost;
         this.failures = failures;
         this.nextVersion = nextVersion;
         this.selector = new ReplicaSelector(members, role);
@@ -165,7 +165,7 @@ final class ReplicaPlanner {
         for (int nodeId : targetIds) {
             List<Integer> keptIds = removeId(targetIds, nodeId);
             Member member = selector.getMember(nodeId);
-            boolean isLost = isGone.test(nodeId)
+            boolean isLost = isPresumedLost.test(nodeId)
                     || failures.isReplacementDue(nodeId, group)
                     || (member.getDraining() && FailedReplicas.isReplicaDown(member, group.getGroupId()));
             boolean mustLeave = member.getDraining() || selector.sharesMachine(nodeId, keptIds);

@@ -46,15 +46,19 @@ final class RolePlanner {
 
     private final List<Member> members;
     private final Collection<Integer> controlIds;
-    private final IntPredicate isGone;
+    private final IntPredicate isPresumedLost;
     private final ReplicaCapacity capacity;
 
-    /** A node that is down keeps its position in a pool until it {@code isGone}. */
-    RolePlanner(List<Member> members, Collection<Integer> controlIds, IntPredicate isGone, ReplicaCapacity capacity) {
+    /** A node that is down keeps its position in a pool until it {@code isPresumedLost}. */
+    RolePlanner(
+            List<Member> members,
+            Collection<Integer> controlIds,
+            IntPredicate isPresumedLost,
+            ReplicaCapacity capacity) {
         this.capacity = capacity;
         this.members = new ArrayList<>(members);
         this.controlIds = controlIds;
-        this.isGone = isGone;
+        this.isPresumedLost = isPresumedLost;
     }
 
     /** Returns {@code member} outside all pools. A node with one of the pooled roles always works in it. */
@@ -197,7 +201,7 @@ final class RolePlanner {
     }
 
     private boolean isRetained(Member member) {
-        return !member.getDraining() && !isGone.test(member.getNodeId());
+        return !member.getDraining() && !isPresumedLost.test(member.getNodeId());
     }
 
     private static boolean addsFailureDomain(Set<String> domains, String domain) {

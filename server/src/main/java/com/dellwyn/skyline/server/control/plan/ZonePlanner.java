@@ -167,7 +167,7 @@ final class ZonePlanner {
     }
 
     private ClusterState buildState(KdTree current, List<ZoneChange> changes, List<FixedZonePlacement> fixedZones) {
-        Map<Boolean, List<ZoneChange>> changesByColdness = changes.stream()
+        Map<Boolean, List<ZoneChange>> changesByIsCold = changes.stream()
                 .collect(Collectors.partitioningBy(
                         change -> change.listSuccessors(activity).isEmpty()));
         List<ZoneAssignment> successors = changes.stream()
@@ -178,7 +178,7 @@ final class ZonePlanner {
         return view.getState().toBuilder()
                 .setZoneReplicaCount(policy.getZoneReplicas())
                 .clearZones()
-                .addAllZones(ZoneChange.applyChanges(current, changesByColdness.getOrDefault(true, List.of()))
+                .addAllZones(ZoneChange.applyChanges(current, changesByIsCold.getOrDefault(true, List.of()))
                         .encode())
                 .clearNextZones()
                 .addAllNextZones(
