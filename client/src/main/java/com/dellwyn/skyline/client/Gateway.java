@@ -5,6 +5,7 @@ import java.net.URI;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** One gateway's calls in progress and its signs of life. Thread-safe. */
@@ -24,6 +25,9 @@ final class Gateway {
 
     /** Set by a stale frame or a failed call, and cleared by the {@link GatewayMonitor}. */
     volatile boolean needsCutOffCheck;
+
+    /** The calls in progress on the shared channel. */
+    final AtomicInteger pendingRequestCount = new AtomicInteger();
 
     private final Set<Consumer<Status>> cancelHandlers = ConcurrentHashMap.newKeySet();
     private volatile long lastResponseNanos = System.nanoTime();

@@ -76,9 +76,30 @@ final class GatewayPool implements AutoCloseable {
         }
     }
 
+    /**
+     * Skips a gateway with more pending requests than the mean, so a slow one gets requests only as fast as it answers them.
+     * Selecting the minimum instead would send all requests to a gateway that fails them at once.
+     */
     synchronized Gateway selectForRequest() {
-        requestIndex = findNextIndex(requestIndex);
+        long nowNanos = System.nanoTime();
+        double meanRequestCount = gateways.stream()
+                .filter(gateway -> isPreferred(gateway, nowNanos))
+                .mapToInt(gateway -> gateway.pendingRequestCount.get())
+                .average()
+                .orElse(Double.POSITIVE_INFINITY);
+        for (int count = 0; count < gateways.size(); count++) {
+            requestIndex = findNextIndex(requestIndex);
+            if (gateways.get(requestIndex).pendingRequestCount.get() <= meanRequestCount) {
+                break;
+            }
+        }
         return gateways.get(requestIndex);
+    }
+
+    /** Returns whether requests now go to other gateways than {@code gateway}, which has failed or is not usable. */
+    synchronized boolean isBypassed(Gateway gateway) {
+        long nowNanos = System.nanoTime();
+        return !isPreferred(gateway, nowNanos) && gateways.stream().anyMatch(other -> isPreferred(other, nowNanos));
     }
 
     /** Each rotation starts at a random gateway, so that a periodic pattern of costly streams does not load only a few. */
@@ -124,6 +145,7 @@ final class GatewayPool implements AutoCloseable {
         Context.CancellableContext context = Context.current().withCancellation();
         Consumer<Status> cancelHandler = status -> context.cancel(status.asException());
         gateway.addCall(cancelHandler);
+        gateway.pendingRequestCount.incrementAndGet();
         Context previous = context.attach();
         try {
             T result = call.apply(stub);
@@ -137,6 +159,7 @@ final class GatewayPool implements AutoCloseable {
             throw e;
         } finally {
             context.detach(previous);
+            gateway.pendingRequestCount.decrementAndGet();
             gateway.removeCall(cancelHandler);
         }
     }
@@ -197,7 +220,7 @@ final class GatewayPool implements AutoCloseable {
         for (int offset = 1; offset <= gateways.size(); offset++) {
             int index = (previousIndex + offset) % gateways.size();
             Gateway gateway = gateways.get(index);
-            if (gateway.isUsable() && nowNanos - exclusionEndsNanos.getOrDefault(gateway, nowNanos) >= 0) {
+            if (isPreferred(gateway, nowNanos)) {
                 return index;
             }
             if (gateway.isUsable() && fallbackIndex < 0) {
@@ -205,6 +228,10 @@ final class GatewayPool implements AutoCloseable {
             }
         }
         return fallbackIndex < 0 ? (previousIndex + 1) % gateways.size() : fallbackIndex;
+    }
+
+    private boolean isPreferred(Gateway gateway, long nowNanos) {
+        return gateway.isUsable() && nowNanos - exclusionEndsNanos.getOrDefault(gateway, nowNanos) >= 0;
     }
 
     private NettyChannelBuilder configureChannel(URI url) {

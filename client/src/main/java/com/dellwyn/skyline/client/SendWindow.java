@@ -31,7 +31,7 @@ final class SendWindow {
         inFlightUpdateCount += updateCount;
     }
 
-    /** Precedes {@link #onBatchEnded} for a batch that got RESOURCE_EXHAUSTED. */
+    /** Precedes {@link #onBatchEnded} for a batch that got RESOURCE_EXHAUSTED, unless another gateway can take it. */
     void onBatchRefused(int updateCount) {
         maxUpdateCount = Math.min(
                 maxUpdateCount,

@@ -275,10 +275,12 @@ public final class UpdateWriter implements AutoCloseable {
         int timeoutCount =
                 batch.stream().mapToInt(entry -> entry.queue.timeoutCount).max().orElse(0);
         long sentNanos = System.nanoTime();
-        List<UpdateResult> results = sendUpdates(updates, timeoutCount);
-        // A refusal of the updates for one overloaded partition must not slow the others.
+        Gateway gateway = gateways.selectForRequest();
+        List<UpdateResult> results = sendUpdates(gateway, updates, timeoutCount);
+        // The refusals of one overloaded partition or gateway must not slow the others.
         boolean refused = results.stream()
-                .allMatch(result -> result.getError().getCode().equals(Status.Code.RESOURCE_EXHAUSTED.name()));
+                        .allMatch(result -> result.getError().getCode().equals(Status.Code.RESOURCE_EXHAUSTED.name()))
+                && !gateways.isBypassed(gateway);
         boolean timedOut = results.get(0).getError().getCode().equals(Status.Code.DEADLINE_EXCEEDED.name());
         long nowNanos = System.nanoTime();
         int offset = 0;
@@ -291,13 +293,13 @@ public final class UpdateWriter implements AutoCloseable {
         releaseBatch(batch, results.size(), refused, sentNanos, nowNanos);
     }
 
-    private List<UpdateResult> sendUpdates(List<PendingUpdate> updates, int timeoutCount) {
+    private List<UpdateResult> sendUpdates(Gateway gateway, List<PendingUpdate> updates, int timeoutCount) {
         List<PendingUpdate> encodable = updates.stream()
                 .filter(pending -> pending.encodingError == null)
                 .toList();
         Iterator<UpdateResult> results = encodable.isEmpty()
                 ? Collections.emptyIterator()
-                : callGateway(encodable, timeoutCount).iterator();
+                : callGateway(gateway, encodable, timeoutCount).iterator();
         return updates.stream()
                 .map(pending ->
                         pending.encodingError == null ? results.next() : pending.createFailure(pending.encodingError))
@@ -321,12 +323,11 @@ public final class UpdateWriter implements AutoCloseable {
                 LongMath.saturatedMultiply(initialNanos, 1L << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLING_COUNT)));
     }
 
-    private List<UpdateResult> callGateway(List<PendingUpdate> updates, int timeoutCount) {
+    private List<UpdateResult> callGateway(Gateway gateway, List<PendingUpdate> updates, int timeoutCount) {
         UpdateRequest request = numbers.createRequest()
                 .addAllUpdates(
                         updates.stream().map(PendingUpdate::prepareUpdate).toList())
                 .build();
-        Gateway gateway = gateways.selectForRequest();
         Error error;
         try {
             long timeoutNanos = computeTimeoutNanos(updates, timeoutCount);

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Status;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,8 +15,7 @@ class GatewayPoolTest {
         try (var first = new FakeGateway();
                 var second = new FakeGateway();
                 var third = new FakeGateway();
-                var pool =
-                        new GatewayPool(new ClientOptions(List.of(first.getUrl(), second.getUrl(), third.getUrl())))) {
+                var pool = createPool(first, second, third)) {
             Set<Gateway> firstGateways = new HashSet<>();
             for (int rotationIndex = 0; rotationIndex < 100; rotationIndex++) {
                 List<Gateway> rotation =
@@ -25,5 +25,45 @@ class GatewayPoolTest {
             }
             assertThat(firstGateways).hasSize(3);
         }
+    }
+
+    @Test
+    void requestsSkipAGatewayWithMorePendingRequestsAndRotateAmongTheOthers() {
+        try (var first = new FakeGateway();
+                var second = new FakeGateway();
+                var third = new FakeGateway();
+                var pool = createPool(first, second, third)) {
+            Gateway slow = pool.selectForRequest();
+
+            List<Gateway> selected = pool.callGateway(
+                    slow,
+                    Long.MAX_VALUE,
+                    _ -> Stream.generate(pool::selectForRequest).limit(6).toList());
+
+            assertThat(selected).doesNotContain(slow);
+            assertThat(Set.copyOf(selected)).hasSize(2);
+            assertThat(Stream.generate(pool::selectForRequest).limit(3)).contains(slow);
+        }
+    }
+
+    @Test
+    void failedGatewayIsBypassedOnlyWhileAnotherHasNotFailed() {
+        try (var first = new FakeGateway();
+                var second = new FakeGateway();
+                var pool = createPool(first, second)) {
+            Gateway failed = pool.selectForRequest();
+            assertThat(pool.isBypassed(failed)).isFalse();
+
+            pool.recordFailure(failed, Status.DEADLINE_EXCEEDED);
+            assertThat(pool.isBypassed(failed)).isTrue();
+
+            pool.recordFailure(pool.selectForRequest(), Status.DEADLINE_EXCEEDED);
+            assertThat(pool.isBypassed(failed)).isFalse();
+        }
+    }
+
+    private static GatewayPool createPool(FakeGateway... gateways) {
+        return new GatewayPool(
+                new ClientOptions(Stream.of(gateways).map(FakeGateway::getUrl).toList()));
     }
 }
