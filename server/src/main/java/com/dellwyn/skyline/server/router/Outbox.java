@@ -23,10 +23,11 @@ final class Outbox {
     private static final int WINDOW_BATCH_COUNT = 32;
 
     /**
-     * Batches that are not full are at least this fraction of the oldest unanswered one's age apart. The cost of a write
-     * is mostly per batch, so a slow cluster gets less work. See journal/overload-and-cold-start.md.
+     * Batches that are not full are at least this fraction of the oldest unanswered one's age apart, so that redirects do not
+     * fill the window with small ones. A request waits for all its partitions, so a tick that one skips delays every update.
+     * See journal/write-latency.md.
      */
-    private static final int WAIT_DIVISOR = 3;
+    private static final int WAIT_DIVISOR = WINDOW_BATCH_COUNT / 2;
 
     private static final long OVERDUE_NANOS = Duration.ofMillis(800).toNanos();
 
