@@ -87,7 +87,9 @@ public record TickSchedule(
     private static final String OVERRIDE = System.getProperty("skyline.ticks", "");
     private static final long EPOCH_DELAY_NS = 200_000;
     private static final int MAX_SHORT_NODE_COUNT = 8;
-    private static final int MAX_MEDIUM_NODES_PER_CORE = 8;
+
+    /** Counts the cores after a node's first, which its fixed work takes. */
+    private static final int MAX_MEDIUM_NODES_PER_CORE = 16;
 
     /** Returns the schedule for {@code nodeCount} nodes with {@code coreCount} cores each. */
     public static TickSchedule selectSchedule(int nodeCount, int coreCount) {
@@ -99,7 +101,7 @@ public record TickSchedule(
                 if (nodeCount <= MAX_SHORT_NODE_COUNT) {
                     yield SHORT;
                 }
-                yield nodeCount <= MAX_MEDIUM_NODES_PER_CORE * coreCount ? MEDIUM : LONG;
+                yield nodeCount <= MAX_MEDIUM_NODES_PER_CORE * (coreCount - 1) ? MEDIUM : LONG;
             }
             default ->
                 throw new IllegalArgumentException(

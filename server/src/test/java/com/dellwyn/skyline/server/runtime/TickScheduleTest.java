@@ -9,6 +9,8 @@ class TickScheduleTest {
     void lengthensTicksWithTheNodesPerCore() {
         assertThat(TickSchedule.selectSchedule(8, 1)).isEqualTo(TickSchedule.SHORT);
         assertThat(TickSchedule.selectSchedule(24, 8)).isEqualTo(TickSchedule.MEDIUM);
+        assertThat(TickSchedule.selectSchedule(80, 8)).isEqualTo(TickSchedule.MEDIUM);
+        assertThat(TickSchedule.selectSchedule(9, 1)).isEqualTo(TickSchedule.LONG);
         assertThat(TickSchedule.selectSchedule(24, 2)).isEqualTo(TickSchedule.LONG);
     }
 }
