@@ -105,7 +105,7 @@ public final class GatewayRole implements AutoCloseable {
                     .workerGroup(eventLoops, false)
                     .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION);
             RequestBudget budget = new RequestBudget(
-                    limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops, runtime::getMonotonicNs);
+                    limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops, runtime::getMonotonicNs, registry);
             registry.gauge("skyline.gateway.body.bytes", budget, RequestBudget::getHeldByteCount);
             ResponseBudget responses = new ResponseBudget(
                     new BytePool(RESPONSE_LIMIT_FACTOR * limits.maxUnsentBytes()), runtime::getMonotonicNs);

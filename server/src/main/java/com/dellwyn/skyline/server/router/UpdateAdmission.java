@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.router;
 
 import io.grpc.Status;
+import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -31,12 +32,14 @@ final class UpdateAdmission {
 
     private final LongSupplier nanoClock;
     private final IntSupplier nodeCount;
+    private final Counter refusals;
     private long windowStartNanos;
     private int finishedCount;
     private int recentRate;
     private int pendingCount;
 
-    UpdateAdmission(LongSupplier nanoClock, IntSupplier nodeCount) {
+    UpdateAdmission(LongSupplier nanoClock, IntSupplier nodeCount, Counter refusals) {
+        this.refusals = refusals;
         this.nodeCount = nodeCount;
         this.nanoClock = nanoClock;
         windowStartNanos = nanoClock.getAsLong();
@@ -53,6 +56,7 @@ final class UpdateAdmission {
         int limit = Math.max(minLimit, recentRate);
         int maxCount = updateCount < MIN_BULK_UPDATE_COUNT ? SMALL_REQUEST_LIMIT_FACTOR * limit : limit;
         if (pendingCount >= MIN_REFUSING_COUNT && pendingCount + updateCount > maxCount) {
+            refusals.increment();
             throw Status.RESOURCE_EXHAUSTED
                     .withDescription("the gateway has %d pending updates, and currently accepts at most %d"
                             .formatted(pendingCount, maxCount))

@@ -90,8 +90,10 @@ public final class UpdateRouter implements AutoCloseable {
         sessionId = runtime.createUniqueId();
         executor = runtime.createScheduler("update-router");
         pacer = new Pacer(executor, TickSchedule::send, this::flushOutboxes, runtime);
-        admission =
-                new UpdateAdmission(runtime::getMonotonicNs, () -> views.get().getNodeCount());
+        admission = new UpdateAdmission(
+                runtime::getMonotonicNs,
+                () -> views.get().getNodeCount(),
+                registry.counter("skyline.gateway.refusals", "request", "updates"));
 
         this.peers = peers;
         this.views = views;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.StatusRuntimeException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import org.junit.jupiter.api.Test;
 
 class UpdateAdmissionTest {
@@ -11,7 +13,8 @@ class UpdateAdmissionTest {
     private static final long SECOND_NANOS = 1_000_000_000;
 
     private long nowNanos;
-    private final UpdateAdmission admission = new UpdateAdmission(() -> nowNanos, () -> 3);
+    private final Counter refusals = new SimpleMeterRegistry().counter("refusals");
+    private final UpdateAdmission admission = new UpdateAdmission(() -> nowNanos, () -> 3, refusals);
 
     @Test
     void refusesBulkRequestsBeforeSmallOnes() {
@@ -21,6 +24,7 @@ class UpdateAdmissionTest {
                         "RESOURCE_EXHAUSTED: the gateway has 40000 pending updates, and currently accepts at most 40000");
 
         assertThat(admitUntilRefused(100)).isEqualTo(UpdateAdmission.MIN_LIMIT);
+        assertThat(refusals.count()).isEqualTo(3);
     }
 
     @Test

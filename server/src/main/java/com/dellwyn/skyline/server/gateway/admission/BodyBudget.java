@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.gateway.admission;
 import com.dellwyn.skyline.server.memory.BytePool;
 import com.dellwyn.skyline.server.model.Statuses;
 import io.grpc.Status;
+import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -45,19 +46,21 @@ final class BodyBudget {
     private final BytePool bulkUploadPool = new BytePool(MAX_BULK_UPLOAD_COUNT);
 
     private final Runnable bulkCapacityCheck;
+    private final Counter refusals;
     private final LongSupplier nanoClock;
 
     /** The oldest first. */
     private final SequencedSet<Reservation> uploads = new LinkedHashSet<>();
 
     /** {@code bulkCapacityCheck} throws if a large request would be refused after its upload. */
-    BodyBudget(int maxRequestBytes, Runnable bulkCapacityCheck, LongSupplier nanoClock) {
+    BodyBudget(int maxRequestBytes, Runnable bulkCapacityCheck, Counter refusals, LongSupplier nanoClock) {
         long heapByteCount = Runtime.getRuntime().maxMemory();
         long maximalByteCount = (long) maxRequestBytes + REQUEST_OVERHEAD_BYTES;
         bodyPool =
                 new BytePool(Math.clamp(heapByteCount / 4, maximalByteCount, MAXIMAL_REQUEST_COUNT * maximalByteCount));
         decodedPool = new BytePool(Math.max(MAX_DECODED_REQUEST_BYTES, heapByteCount / 8));
         this.bulkCapacityCheck = bulkCapacityCheck;
+        this.refusals = refusals;
         this.nanoClock = nanoClock;
     }
 
@@ -176,6 +179,7 @@ final class BodyBudget {
             }
             if (pool.isExceeded()) {
                 release();
+                refusals.increment();
                 throw Status.RESOURCE_EXHAUSTED
                         .withDescription(refusal.formatted(pool.getLimitBytes()))
                         .asRuntimeException();

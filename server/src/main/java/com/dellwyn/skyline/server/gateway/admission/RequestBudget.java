@@ -12,6 +12,7 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Codec;
 import io.grpc.Decompressor;
 import io.grpc.DecompressorRegistry;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.AttributeKey;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -43,8 +44,16 @@ public final class RequestBudget implements DecoratingHttpServiceFunction {
 
     /** {@code bulkCapacityCheck} throws if a large request would be refused after its upload. */
     public RequestBudget(
-            int maxRequestBytes, Runnable bulkCapacityCheck, ScheduledExecutorService timer, LongSupplier nanoClock) {
-        budget = new BodyBudget(maxRequestBytes, bulkCapacityCheck, nanoClock);
+            int maxRequestBytes,
+            Runnable bulkCapacityCheck,
+            ScheduledExecutorService timer,
+            LongSupplier nanoClock,
+            MeterRegistry registry) {
+        budget = new BodyBudget(
+                maxRequestBytes,
+                bulkCapacityCheck,
+                registry.counter("skyline.gateway.refusals", "request", "body"),
+                nanoClock);
         // A gRPC call has only the timeout that its client sets.
         TaskGuard.repeatTask(timer, EXPIRY_INTERVAL, budget::abortExpiredUploads);
     }

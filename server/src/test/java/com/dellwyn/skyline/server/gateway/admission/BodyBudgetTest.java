@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.server.memory.BytePool;
 import io.grpc.Status;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +18,8 @@ class BodyBudgetTest {
 
     private final List<Status.Code> abortCodes = new ArrayList<>();
     private long nowNs;
-    private final BodyBudget budget = new BodyBudget(MAX_REQUEST_BYTES, () -> {}, () -> nowNs);
+    private final Counter refusals = new SimpleMeterRegistry().counter("refusals");
+    private final BodyBudget budget = new BodyBudget(MAX_REQUEST_BYTES, () -> {}, refusals, () -> nowNs);
 
     @Test
     void onlyUploadsBelowTheMinimumRateLoseTheirPermits() {
@@ -33,6 +36,7 @@ class BodyBudgetTest {
                     upload.addBytes(upload == uploads.getFirst() ? 1 : BytePool.MIN_BYTES_PER_SECOND / 10, -1));
         }
         assertThat(abortCodes).isEmpty();
+        assertThat(refusals.count()).isEqualTo(10);
 
         startUpload(BodyBudget.MIN_BULK_BYTES);
 
