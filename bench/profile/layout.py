@@ -23,6 +23,7 @@ class Layout:
     warmup_seconds: float = 15
     duration_seconds: float = 30
     driver_count: int = 1
+    sample_interval_seconds: float = 1
     pins_drivers: bool = False
     partition_count: int = 40
     base_port: int = 7400

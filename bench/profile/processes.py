@@ -57,7 +57,9 @@ def run_node(layout: Layout, index: int, output_directory: Path, data_directory:
         readers = [lambda: sampler.read_metrics(url)]
         if index == layout.list_gateway_indices()[0]:
             readers.append(lambda: sampler.read_status(url))
-        sampler.record_samples(process, output_directory / f"{name}.jsonl", header | {"pid": process.pid}, readers)
+        header["pid"] = process.pid
+        path = output_directory / f"{name}.jsonl"
+        sampler.record_samples(process, path, header, readers, layout.sample_interval_seconds)
     return process.returncode
 
 
@@ -118,7 +120,7 @@ def run_driver(layout: Layout, index: int | None, output_directory: Path) -> int
     kill_on_termination(process)
     copier = threading.Thread(target=copy_with_times, args=(process.stdout, output_directory / f"{name}.log"))
     copier.start()
-    sampler.record_samples(process, output_directory / f"{name}.jsonl", header, [])
+    sampler.record_samples(process, output_directory / f"{name}.jsonl", header, [], layout.sample_interval_seconds)
     copier.join()
     return process.returncode
 

@@ -16,7 +16,6 @@ import urllib.request
 from pathlib import Path
 from typing import Any, Callable
 
-INTERVAL_SECONDS = 1
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 MACHINE_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 METRIC_PREFIXES = ("skyline_", "jvm_gc_pause_seconds_sum")
@@ -118,7 +117,11 @@ def read_status(url: str) -> Counters:
 
 
 def record_samples(
-    process: subprocess.Popen[Any], path: Path, header: dict[str, Any], readers: list[Callable[[], Counters]]
+    process: subprocess.Popen[Any],
+    path: Path,
+    header: dict[str, Any],
+    readers: list[Callable[[], Counters]],
+    interval_seconds: float,
 ) -> None:
     """Writes samples until the process ends."""
     latest: Counters = {}
@@ -135,4 +138,4 @@ def record_samples(
             changed = {name: value for name, value in counters.items() if value != latest.get(name, 0)}
             latest |= changed
             print(json.dumps({"time": round(sample_time, 3)} | changed, separators=(",", ":")), file=output)
-            time.sleep(INTERVAL_SECONDS - time.time() % INTERVAL_SECONDS)
+            time.sleep(interval_seconds - time.time() % interval_seconds)
