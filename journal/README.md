@@ -8,6 +8,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Where the time goes](where-the-time-goes.md)
 - [Where the time goes after the redesign](where-the-time-goes-after-the-redesign.md)
 - [Where the time goes after the speed work](where-the-time-goes-after-the-speed-work.md)
+- [Where the time goes after the work on the write path](where-the-time-goes-after-the-write-path-work.md)
 - [The cost of the first changes of 0.7.0](cost-of-the-first-changes-of-0.7.0.md)
 - [The cost of the redesign](cost-of-the-redesign.md)
 - [The cost of the speed work](cost-of-the-speed-work.md)
@@ -65,6 +66,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Directory and handoff](directory-and-handoff.md)
 - [Routing updates](update-routing.md)
 - [The write path at full load](write-path.md)
+- [Why updates queued in the clients](write-latency.md)
 - [Disk space of the log and the feed](disk-space.md)
 - [Change feed](change-feed.md)
 - [One change feed](one-change-feed.md)
