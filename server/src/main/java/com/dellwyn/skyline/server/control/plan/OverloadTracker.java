@@ -31,6 +31,11 @@ final class OverloadTracker {
     /** With more late cuts, each second of waiting leaves the writers a backlog that takes several to work off. */
     private static final double MAX_MILD_LATE_CUT_SHARE = 0.5;
 
+    /** A stall of a compiling node makes most cuts late for a shorter time, and ends before any evaluator has stopped. */
+    private static final long MIN_COMPILING_SEVERE_MS = 3000;
+
+    private static final String SEVERE_KEY = "most cuts are late";
+
     /** By then the dropped evaluators have stopped, and the others have had the time to catch up. */
     private static final long SHEDDING_INTERVAL_MS = 3000;
 
@@ -54,6 +59,7 @@ final class OverloadTracker {
     void recordReports(Observation observation) {
         nowMs = observation.getNowMs();
         isSevere = observation.computeLateCutShare() > MAX_MILD_LATE_CUT_SHARE;
+        boolean isLastingSevere = history.hasPersisted(SEVERE_KEY, isSevere, MIN_COMPILING_SEVERE_MS);
         overloadedIds.clear();
         Set<String> overloadedHosts = new HashSet<>();
         backoffs.values().removeIf(backoff -> nowMs - backoff.endMs() > MAX_BACKOFF_MS);
@@ -62,7 +68,7 @@ final class OverloadTracker {
             boolean isLasting =
                     history.hasPersisted(new CompilingKey(nodeId), report.getOverloaded(), MIN_COMPILING_OVERLOAD_MS);
             if (history.hasPersisted(new OverloadKey(nodeId), report.getOverloaded(), MIN_OVERLOAD_MS)
-                    && (isSevere || isLasting || !report.getCompiling())) {
+                    && (isLastingSevere || isLasting || !report.getCompiling())) {
                 overloadedIds.add(nodeId);
                 overloadedHosts.add(getHost(report.getMember()));
             }

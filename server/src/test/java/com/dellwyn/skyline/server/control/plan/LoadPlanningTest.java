@@ -26,10 +26,36 @@ final class LoadPlanningTest {
     }
 
     @Test
-    void startOfALoadThatMakesMostAnswersLateShedsAllAtOnce() {
+    void briefStallWhileTheJvmCompilesShedsNothing() {
+        CpuSimulation simulation = createSharedMachine(6);
+        simulation.isCompiling = true;
+        runLoad(simulation, 1, 2);
+        simulation.hosts.getFirst().backgroundCores += 18;
+        runLoad(simulation, 1, 3);
+        simulation.hosts.getFirst().backgroundCores -= 18;
+        assertThat(simulation.cluster.cutsAreLate).as("%s", simulation).isTrue();
+        runLoad(simulation, 1, 20);
+
+        assertThat(simulation.mapChangeCount).as("%s", simulation).isZero();
+    }
+
+    @Test
+    void allEvaluatorsReturnToASharedMachineThatHeldThemBeforeABurst() {
+        CpuSimulation simulation = createSharedMachine(7);
+        runLoad(simulation, 1, 20);
+        assertThat(simulation.countDegradedShards()).as("%s", simulation).isZero();
+        runLoad(simulation, 2.5, 10);
+        assertThat(simulation.countDegradedShards()).as("%s", simulation).isPositive();
+
+        runLoad(simulation, 1, 40);
+        assertThat(simulation.countDegradedShards()).as("%s", simulation).isZero();
+    }
+
+    @Test
+    void startOfALoadThatKeepsMostAnswersLateShedsAllAtOnce() {
         CpuSimulation simulation = createSharedMachine(12);
         simulation.isCompiling = true;
-        runLoad(simulation, 2, 4);
+        runLoad(simulation, 2, 6);
 
         assertThat(simulation.mapChangeCount).as("%s", simulation).isEqualTo(1);
         assertThat(simulation.countDegradedShards()).isEqualTo(simulation.cluster.state.getLoadedZonesCount());
