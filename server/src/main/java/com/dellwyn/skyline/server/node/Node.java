@@ -10,7 +10,6 @@ import com.dellwyn.skyline.server.gateway.GatewayRole;
 import com.dellwyn.skyline.server.jvm.ClassArchiveBuilder;
 import com.dellwyn.skyline.server.jvm.CompilerDirectives;
 import com.dellwyn.skyline.server.jvm.HeapTrimmer;
-import com.dellwyn.skyline.server.jvm.ThreadScheduling;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.replication.StorageOptions;
 import com.dellwyn.skyline.server.router.FleetClient;
@@ -149,7 +148,6 @@ final class Node implements AutoCloseable {
                 "Node {} has joined the cluster at {}",
                 config.getNodeId(),
                 config.toMember().getUrl());
-        ThreadScheduling.assignTimeSlices();
         PooledCompilation.startIfNeeded(config, views, warmup, resources);
         agent.getFailure().join();
     }

@@ -4,7 +4,7 @@ import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.view.ViewStore;
 import com.dellwyn.skyline.server.jvm.CompilerDirectives;
-import com.dellwyn.skyline.server.jvm.ThreadScheduling;
+import com.dellwyn.skyline.server.jvm.CompilerPriority;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.runtime.Resources;
@@ -56,9 +56,9 @@ final class PooledCompilation {
         List<Integer> controlNodeIds =
                 StateView.getPossibleVoterNodeIds(view.getPlacement(ReplicaHost.CONTROL_GROUP_ID));
         if (needsFullWarmup(member, controlNodeIds.contains(member.getNodeId()))) {
-            var _ = warmup.startSkippedStage().thenRun(ThreadScheduling::lowerCompilerPriority);
+            var _ = warmup.startSkippedStage().thenRun(CompilerPriority::lowerPriority);
         } else {
-            ThreadScheduling.lowerCompilerPriority();
+            CompilerPriority.lowerPriority();
         }
     }
 }
