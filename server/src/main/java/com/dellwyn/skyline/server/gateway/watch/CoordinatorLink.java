@@ -75,6 +75,7 @@ final class CoordinatorLink {
     private boolean isSendScheduled;
     private long nextKey = 1;
     private long idleNanos;
+    private long lastCutNs;
     private long slotExpiryNanos;
     private long lagCheckNs;
 
@@ -300,10 +301,11 @@ final class CoordinatorLink {
         long nowNs = services.getMonotonicNs();
         ZoneProgress progress = zones.get(frame.getZoneInstance());
         if (progress == null) {
-            progress = new ZoneProgress(frame.getZoneInstance(), nowNs);
+            progress = new ZoneProgress(frame.getZoneInstance(), () -> lastCutNs, nowNs);
         }
         Cut cut = router.recentCuts.internCut(Cut.create(frame.getCutCount(), frame::getCut));
         boolean isNewCut = progress.addFrame(frame, cut, nowNs);
+        lastCutNs = isNewCut ? nowNs : lastCutNs;
         for (int index = 0; index < frame.getDeltasCount(); index++) {
             QueryDelta delta = frame.getDeltas(index);
             Opening opening = openings.get(delta.getQueryKey());

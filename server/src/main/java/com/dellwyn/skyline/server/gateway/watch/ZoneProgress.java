@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +27,17 @@ final class ZoneProgress {
 
     private static final long FRAME_RETENTION_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** An evaluator is behind once it lacks this many cuts of another, the first of them for {@link #MIN_LAG_NS}. */
+    /** An evaluator is behind once it lacks this many cuts of another, the first of them for one of the next two durations. */
     private static final int MIN_LAG_CUT_COUNT = 3;
 
-    private static final long MIN_LAG_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** Applies if its node has sent no cut of any zone for this long. */
+    private static final long MIN_SILENT_LAG_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /**
+     * Exceeds the differences between two healthy evaluators on busy cores. A promotion costs both of them CPU time, so false ones
+     * cause further lags. See journal/start-of-a-load.md.
+     */
+    private static final long MIN_LAG_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
     /** Or once it lacks one cut for this long. Two slow evaluators whose ticks alternate lack each other's cuts for less. */
     private static final long MAX_LAG_NS = TimeUnit.MILLISECONDS.toNanos(800);
@@ -94,13 +102,16 @@ final class ZoneProgress {
     /** Oldest first. */
     private final List<ReceivedCut> cuts = new ArrayList<>();
 
+    private final LongSupplier lastStreamCutNs;
     private boolean isBehind;
     private long lastBehindNs;
     private int lagCount;
     private boolean isLagging;
     private long probationEndNs;
 
-    ZoneProgress(long zoneInstance, long nowNs) {
+    /** {@code lastStreamCutNs} returns the arrival time of the latest new cut of any zone on the stream. */
+    ZoneProgress(long zoneInstance, LongSupplier lastStreamCutNs, long nowNs) {
+        this.lastStreamCutNs = lastStreamCutNs;
         this.zoneInstance = zoneInstance;
         probationEndNs = nowNs + MAX_LAG_NS;
     }
@@ -158,7 +169,8 @@ final class ZoneProgress {
             missingCount++;
             lagNs = nowNs - received.arrivalNs;
         }
-        return lagNs >= (missingCount >= MIN_LAG_CUT_COUNT ? MIN_LAG_NS : MAX_LAG_NS) ? lagNs : 0;
+        long minLagNs = nowNs - lastStreamCutNs.getAsLong() >= MIN_SILENT_LAG_NS ? MIN_SILENT_LAG_NS : MIN_LAG_NS;
+        return lagNs >= (missingCount >= MIN_LAG_CUT_COUNT ? minLagNs : MAX_LAG_NS) ? lagNs : 0;
     }
 
     /** Compares this evaluator with all {@code evaluators} of its zone, and returns whether {@link #isLagging} has changed. */

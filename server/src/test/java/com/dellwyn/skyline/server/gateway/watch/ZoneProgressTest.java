@@ -10,8 +10,11 @@ import org.junit.jupiter.api.Test;
 class ZoneProgressTest {
     private static final long TICK_MS = 100;
 
-    private final ZoneProgress first = new ZoneProgress(1, 0);
-    private final ZoneProgress second = new ZoneProgress(2, 0);
+    /** By zone instance, the arrival time of the latest cut on its stream. */
+    private final long[] lastStreamCutsNs = new long[2];
+
+    private final ZoneProgress first = new ZoneProgress(0, () -> lastStreamCutsNs[0], 0);
+    private final ZoneProgress second = new ZoneProgress(1, () -> lastStreamCutsNs[1], 0);
     private final List<ZoneProgress> evaluators = List.of(first, second);
     private long tickCount;
 
@@ -25,6 +28,17 @@ class ZoneProgressTest {
             assertThat(first.isLagging()).isTrue();
             assertThat(second.isLagging()).isFalse();
         }
+    }
+
+    @Test
+    void toleratesALongerLagWhileTheNodePublishesOtherZones() {
+        runTicks(1_000, evaluators);
+
+        runTicks(600, List.of(second), evaluators);
+        assertThat(first.isBehind()).isFalse();
+
+        runTicks(100, List.of(second), evaluators);
+        assertThat(first.isLagging()).isTrue();
     }
 
     @Test
@@ -90,9 +104,15 @@ class ZoneProgressTest {
 
     /** Only {@code publishers} publish the cuts of these ticks. */
     private void runTicks(long durationMs, List<ZoneProgress> publishers) {
+        runTicks(durationMs, publishers, publishers);
+    }
+
+    /** The streams of {@code activeEvaluators} get a cut of some zone in each tick. */
+    private void runTicks(long durationMs, List<ZoneProgress> publishers, List<ZoneProgress> activeEvaluators) {
         for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += TICK_MS) {
             long nowNs = TimeUnit.MILLISECONDS.toNanos(++tickCount * TICK_MS);
             Cut cut = new Cut(new long[] {tickCount});
+            activeEvaluators.forEach(evaluator -> lastStreamCutsNs[(int) evaluator.zoneInstance] = nowNs);
             publishers.forEach(publisher -> publisher.addFrame(ZoneFrame.getDefaultInstance(), cut, nowNs));
             evaluators.forEach(evaluator -> evaluator.updateLag(evaluators, nowNs));
         }
