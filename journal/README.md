@@ -121,6 +121,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [The burst window](burst-window.md)
 - [Overload and cold start](overload-and-cold-start.md)
 - [The first seconds of a load](cold-start.md)
+- [The start of a load with two evaluators](start-of-a-load.md)
 - [Overload budgets](overload-budgets.md)
 - [Collector, heap and zone loading](memory.md)
 - [Memory admission by reported bytes](memory-admission.md)

@@ -1,0 +1,50 @@
+# The start of a load with two evaluators
+
+## Problem
+
+With default settings, the first seconds of the full load were 5 to 10 s late on `anticorrelated`, and the backlog of `metro` lasted for 20 s.
+Control then shed second evaluators, and restored them slowly. [An earlier entry](cold-start.md) had removed the heap's growth as a cause.
+
+## Method
+
+Three nodes and the driver shared 32 AMD EPYC vCPUs. A sampler read each thread's CPU time and the nodes' metrics once a second. The nodes logged safepoints, compilations and deoptimizations,
+and async-profiler sampled all threads with timestamps. The profiler and the logs cost about 2 cores, so profiled runs are later than others.
+
+## Causes
+
+The steady load leaves about 5 usable cores: nodes and driver take 24 of 32, and this kernel keeps 2 to 3 idle while 70 threads wait. Whatever the start adds beyond that becomes a backlog.
+
+| cause | `anticorrelated` | `metro` |
+| --- | --- | --- |
+| **The optimizing compiler.** The path from an update to an answer first runs with the load, and each node deoptimizes about 200 methods. | 8.0, 5.1, 2.9, 2.1 and 2.1 cores in the first five seconds, and 2.8 in the driver's first | 3 to 5 cores for 4 s |
+| **Promotions without a fault.** On busy cores two healthy evaluators often differ by 200 ms, and each promotion is undone after 5 s. | 3,300 to 5,100 a second for 5 s, and bursts of 2,000 later. They took about 1 core in the zones and 0.5 in the gateways. | up to 6,800 a second |
+| **Certificates built without pickups.** They are complete, and the first events make them partial. | none | 3 times the steady events, and 13 to 15 cores in the zones |
+| **New arrays for certificates.** The JVM clears an array without a safepoint, and the first touch of a page is slow on this VM. | One stall of 180 ms in 30 s | Six stalls of a whole node, of 250 to 500 ms, in the first 4 s |
+
+**Wrong guesses.** Interpreted and quickly compiled code took only 1.1 cores in the first 3 s, so it is the compiler that costs time, and not the code that waits for it.
+Collections did not exceed 60 ms once they had reached their safepoint. On `anticorrelated`, no writer waited for admission.
+
+## Scheduling options
+
+One cluster ran `anticorrelated` for 150 s, and all nodes changed seven settings every 5 s in a balanced design ([patch](start-of-a-load/live-settings.patch)).
+The table has the least-squares effects, with a term for the host's drift, which was larger than any of them. The median interval had a p50 of 137 ms, a p99 of 217 ms and 18.2 cores.
+
+| change | p50, ±4% | p99, ±7% | cores, ±2% | verdict |
+| --- | --- | --- | --- | --- |
+| Slices of 20 ms for zones and the compiler, against the kernel's default | +4% | +6% | +2% | Deleted |
+| Slices of 0.5 ms for the other threads | -1% | -3% | +1% | Deleted |
+| A lag of 600 ms before a promotion, against 200 | -5% | -9% | -4% | Kept, unless the source's node is silent |
+| 10 threads for zones per node, against 16 | -3% | -6% | -1% | Within the noise, and a hot zone needs the threads |
+| A further worker per 10 ms, against 3 | +5% | +8% | +2% | No |
+| Zones only at even epochs | -1% | +3% | 0% | No |
+| Zones at nice 10, against 5 | -3% | +1% | -3% | Within the noise |
+
+`-XX:PerMethodTrapLimit=0` would prevent the deoptimizations, but made the evaluation 20% slower in the engine benchmark.
+
+## Shedding
+
+| change | evidence |
+| --- | --- |
+| A compiling node sheds early only after 3 s of late cuts. | In the simulation, a stall of 3 s had cost 6 evaluators, and now costs none. A load that does not fit is shed about 2 s later. |
+| The nodes of one host keep 12% of their cores in reserve, instead of 20%. | A simulated machine that had held all evaluators before a burst got 5 of 17 never back, and now gets all. |
+| **Rejected:** a mild overload of most warm nodes must last 3 s instead of 1.5 ([patch](start-of-a-load/widespread-overload.patch)). | It survives a simulated stall of 3 s, but a load that fits only with one evaluator was then late for 13 s instead of never. |
