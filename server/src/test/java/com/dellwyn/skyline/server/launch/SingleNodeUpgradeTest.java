@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.client.ClientOptions;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.server.control.lifecycle.ClusterInitializer;
 import com.dellwyn.skyline.server.node.NodeConfig;
@@ -81,6 +82,9 @@ final class SingleNodeUpgradeTest {
             assertThatThrownBy(cluster::startStoppedNodes)
                     .hasMessageContainingAll("Node 1 exited", "so that has grown");
 
+            assertDivergedUpdateIsReadable(fixture);
+
+            cluster.updateSettings(1, settings -> settings.clear().mergeFrom(grownSettings));
             fixture.eraseData(1);
             assertGrownClusterServes(fixture);
         }
@@ -93,6 +97,23 @@ final class SingleNodeUpgradeTest {
         try (ClusterFixture fixture = new ClusterFixture(directory, 3, PARTITION_COUNT)) {
             assertGrownClusterServes(fixture);
         }
+    }
+
+    /** Under another cluster_name, the members of the grown cluster do not withdraw the confirmation. */
+    private static void assertDivergedUpdateIsReadable(ClusterFixture fixture) {
+        LocalCluster cluster = fixture.cluster;
+        cluster.updateSettings(
+                1, settings -> settings.clearSeeds().clearInitialNodeCount().setClusterName("recovery"));
+        cluster.spawnNode(1);
+        assertConfirmationIsAwaited(fixture);
+        try (OperatorSession session = new OperatorSession(cluster.getNode(1).loadConfig());
+                SkylineClient client = new SkylineClient(
+                        new ClientOptions(List.of(cluster.getNode(1).url())).setTimeout(ClusterFixture.TIMEOUT))) {
+            assertThat(session.createInitializer(List.of()).advanceConfirmation(1))
+                    .isEmpty();
+            assertThat(client.getTruck("diverged")).isPresent();
+        }
+        fixture.killNode(1);
     }
 
     private static void assertConfirmationIsAwaited(ClusterFixture fixture) {
