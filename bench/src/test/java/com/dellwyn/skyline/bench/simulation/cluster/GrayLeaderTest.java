@@ -63,6 +63,25 @@ final class GrayLeaderTest {
         assertThat(sumCounters("skyline.raft.elections.won")).isEqualTo(electionCount);
     }
 
+    /** A new control leader does not know that the old one was outvoted, and plans transfers to it. */
+    @Test
+    void slowFormerControlLeaderGetsNoLeadershipBack() {
+        var status = cluster.getNode(1).agent.getAdmin().getStatus();
+        assertThat(simulation.runUntil(status::isDone, Duration.ofSeconds(1))).isTrue();
+        ClusterNode slowNode = cluster.getNode(status.join().getControlLeader());
+        double electionCount = slowNode.getCount("skyline.raft.elections.won");
+
+        for (int round = 0; round < 50; round++) {
+            slowNode.process.setPaused(true);
+            simulation.runFor(Duration.ofMillis(400));
+            slowNode.process.setPaused(false);
+            simulation.runFor(Duration.ofMillis(200));
+        }
+
+        assertThat(slowNode.getGaugeValue("skyline.raft.leaders")).isZero();
+        assertThat(slowNode.getCount("skyline.raft.elections.won")).isEqualTo(electionCount);
+    }
+
     private void pauseNodes(List<Integer> nodeIds) {
         List<SimulatedProcess> processes =
                 nodeIds.stream().map(nodeId -> cluster.getNode(nodeId).process).toList();

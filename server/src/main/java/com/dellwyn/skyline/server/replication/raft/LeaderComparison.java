@@ -26,6 +26,9 @@ final class LeaderComparison {
     /** Two followers notice the same pause at most this far apart. */
     private static final long MIN_CUT_OFF_MS = 100;
 
+    /** A slow node keeps up for moments, and would be outvoted right after a transfer that starts in one. */
+    private static final long LAG_MEMORY_MS = 2_000;
+
     private record Reports(long firstTimeMs, long lastTimeMs) {}
 
     private final RaftGroup group;
@@ -33,6 +36,9 @@ final class LeaderComparison {
 
     /** By follower, its latest series of reports that the leader lags. */
     private final Map<Integer, Reports> reports = new HashMap<>();
+
+    /** By follower, when this leader last saw it lag, if that was within {@link #LAG_MEMORY_MS}. */
+    private final Map<Integer, Long> lagTimesMs = new HashMap<>();
 
     /** The leader of {@link #term}, also after its timeout. */
     private int leaderId = NO_NODE;
@@ -48,6 +54,7 @@ final class LeaderComparison {
 
     void onTick() {
         long nowMs = host.loop().getTimeMs();
+        recordLaggingFollowers(nowMs);
         if (!refreshLeader() || !isLeaderLate(nowMs)) {
             return;
         }
@@ -79,9 +86,14 @@ final class LeaderComparison {
                 && (envelope.hasAppend() || envelope.hasVoteRequest());
     }
 
-    /** On the leader, returns whether {@code followerId} lags behind another follower, so that it would not stay the leader. */
+    /**
+     * On the leader, returns whether {@code followerId} lags behind another follower, or has recently lagged while another has not. It
+     * would not stay the leader.
+     */
     boolean isLagging(int followerId) {
-        return listOtherVoterIds().stream().anyMatch(nodeId -> lagsBehind(followerId, nodeId));
+        List<Integer> voterIds = listOtherVoterIds();
+        return lagsBehindAny(followerId, voterIds)
+                || (lagTimesMs.containsKey(followerId) && !lagTimesMs.keySet().containsAll(voterIds));
     }
 
     /** Returns whether this leader and the followers that it has heard within two heartbeats are a majority. */
@@ -98,6 +110,22 @@ final class LeaderComparison {
 
     private static boolean isMajorityWithSelf(long otherCount, List<Integer> otherVoterIds) {
         return 2 * (1 + otherCount) > otherVoterIds.size() + 1;
+    }
+
+    private void recordLaggingFollowers(long nowMs) {
+        lagTimesMs.values().removeIf(timeMs -> nowMs - timeMs > LAG_MEMORY_MS);
+        if (group.isLeading()) {
+            List<Integer> voterIds = listOtherVoterIds();
+            for (int nodeId : voterIds) {
+                if (lagsBehindAny(nodeId, voterIds)) {
+                    lagTimesMs.put(nodeId, nowMs);
+                }
+            }
+        }
+    }
+
+    private boolean lagsBehindAny(int nodeId, List<Integer> otherNodeIds) {
+        return otherNodeIds.stream().anyMatch(otherNodeId -> lagsBehind(nodeId, otherNodeId));
     }
 
     private void onLagReport(int senderId, long nowMs) {
