@@ -38,6 +38,7 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     /** The backlogs of a failover must not limit updates. */
     private static final long FAILOVER_DURATION_NS = TimeUnit.SECONDS.toNanos(10);
 
+    private final int nodeId;
     private final NodeRuntime runtime;
     private final Supplier<ClusterView> views;
     private final PeerHealth health;
@@ -57,11 +58,13 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
 
     /** {@code zoneBacklogs} has one element per live zone with clients, and {@code partitionBacklogs} one per partition engine. */
     public BacklogReporter(
+            int nodeId,
             NodeRuntime runtime,
             Supplier<ClusterView> views,
             PeerHealth health,
             Supplier<List<Backlog>> zoneBacklogs,
             Supplier<List<Backlog>> partitionBacklogs) {
+        this.nodeId = nodeId;
         this.runtime = runtime;
         this.views = views;
         this.health = health;
@@ -76,7 +79,10 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
         scheduleReport();
     }
 
-    /** Returns whether an engine had a long backlog in the last second while the node had no free CPU time. */
+    /**
+     * Returns whether an engine had a long backlog in the last second while the node had no free CPU time. The backlog of a node
+     * that returns from an outage does not count: it ends within seconds, and shed evaluators take far longer to load again.
+     */
     public boolean isOverloaded() {
         return runtime.getMonotonicNs() - overloadEndNs < 0;
     }
@@ -148,6 +154,7 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
             return report;
         }
         if (cpu.getState() != CpuState.CPU_FREE
+                && !health.hasOutageJustEnded()
                 && Stream.concat(zones.stream(), partitions.stream())
                         .anyMatch(backlog -> backlog.getAgeMs() >= MIN_OVERLOAD_AGE_MS)) {
             overloadEndNs = lastReportNs + OVERLOAD_DURATION_NS;
@@ -158,7 +165,7 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     /** It starts pings, so it is called only during a backlog. */
     private boolean isFailingOver() {
         long nowNs = runtime.getMonotonicNs();
-        if (views.get().listEngineNodeIds().stream().anyMatch(health::isUnreachable)) {
+        if (views.get().listEngineNeighborIds(nodeId).stream().anyMatch(health::isUnreachable)) {
             failoverEndNs = nowNs + FAILOVER_DURATION_NS;
         }
         return nowNs - failoverEndNs < 0;

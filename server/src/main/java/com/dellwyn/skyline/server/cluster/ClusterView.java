@@ -42,6 +42,11 @@ public interface ClusterView {
         return List.of();
     }
 
+    /** Returns those of {@link #listEngineNodeIds} whose failure adds work to {@code nodeId}. */
+    default List<Integer> listEngineNeighborIds(int nodeId) {
+        return listEngineNodeIds();
+    }
+
     /** Returns the length of a cut. It grows when partitions are added. */
     int getPartitionCount();
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -48,6 +49,8 @@ public final class StateView implements ClusterView {
 
     /** By coordinator, and also computed on first use. */
     private final Map<Integer, Map<ZoneKey, List<Integer>>> fallbackOrders = new ConcurrentHashMap<>();
+
+    private final Map<Integer, List<Integer>> neighborIdsByNode = new ConcurrentHashMap<>();
 
     public StateView(ClusterState state) {
         this(state, () -> true);
@@ -176,6 +179,30 @@ public final class StateView implements ClusterView {
                 .distinct()
                 .filter(nodeId -> !isNodeDown(nodeId))
                 .toList();
+    }
+
+    /** They share a partition or a zone with {@code nodeId}, or stream candidates to it. With one evaluator, any zone may fall to it. */
+    @Override
+    public List<Integer> listEngineNeighborIds(int nodeId) {
+        return getZoneReplicaCount() == 1
+                ? listEngineNodeIds()
+                : neighborIdsByNode.computeIfAbsent(nodeId, this::findEngineNeighborIds);
+    }
+
+    private List<Integer> findEngineNeighborIds(int nodeId) {
+        Set<Integer> nodeIds = new TreeSet<>();
+        replicaNodeIds.stream().filter(hostIds -> hostIds.contains(nodeId)).forEach(nodeIds::addAll);
+        for (ZoneAssignment evaluator : listEvaluators(zones.getLeaves())) {
+            if (evaluator.getNodeId() == nodeId) {
+                nodeIds.addAll(findEvaluatorIds(evaluator.getZone()));
+                for (int partition = 0; partition < getPartitionCount(); partition++) {
+                    findStreamSourceIds(partition, evaluator.getZone(), nodeId).stream()
+                            .findFirst()
+                            .ifPresent(nodeIds::add);
+                }
+            }
+        }
+        return nodeIds.stream().filter(id -> id != nodeId && !isNodeDown(id)).toList();
     }
 
     public Optional<Member> findMember(int nodeId) {

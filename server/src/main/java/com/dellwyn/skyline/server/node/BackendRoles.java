@@ -118,6 +118,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
             coordinatorRole = null;
         }
         backlogs = resources.addResource(new BacklogReporter(
+                nodeId,
                 runtime,
                 views,
                 channels.getPeerHealth(),

@@ -30,11 +30,15 @@ final class MonitoredPeer {
     /** A stream whose ping is unanswered for this long is replaced, in case the stream alone is broken. */
     private static final long STREAM_TIMEOUT_MS = 6_000;
 
+    /** A peer that has been silent for this long has a backlog when it returns. */
+    static final long MIN_OUTAGE_MS = 2_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(MonitoredPeer.class);
 
     private final int nodeId;
     private final Channel channel;
     private final Executor executor;
+    private final Runnable outageEndListener;
     private final AdaptiveTimeout pingTimeout = new AdaptiveTimeout(MIN_PING_TIMEOUT_MS);
     private volatile boolean hasNewMessage;
     private volatile boolean hasNewPoll;
@@ -48,7 +52,8 @@ final class MonitoredPeer {
     private long lastPollMs;
     private long pingTimeMs;
 
-    MonitoredPeer(int nodeId, Channel channel, Executor executor) {
+    MonitoredPeer(int nodeId, Channel channel, Executor executor, Runnable outageEndListener) {
+        this.outageEndListener = outageEndListener;
         this.nodeId = nodeId;
         this.channel = channel;
         this.executor = executor;
@@ -136,6 +141,9 @@ final class MonitoredPeer {
         if (isUnreachable) {
             isUnreachable = false;
             LOG.info("Node {} is reachable again", nodeId);
+            if (clockMs - lastMessageMs >= MIN_OUTAGE_MS) {
+                outageEndListener.run();
+            }
         }
         isPingLate = false;
         hasNewMessage = false;

@@ -24,6 +24,14 @@ public interface PeerHealth {
         return isUnreachable(nodeId);
     }
 
+    /**
+     * Returns whether this node or a monitored peer has returned from an outage of seconds within the last few seconds. It sends
+     * no ping.
+     */
+    default boolean hasOutageJustEnded() {
+        return false;
+    }
+
     /** Records a request from {@code nodeId}, which saves a ping. Responses are recorded by the channels. */
     default void recordMessage(int nodeId) {}
 

@@ -20,6 +20,9 @@ final class PeerHealthMonitor implements PeerHealth {
     static final Duration PERIOD = Duration.ofMillis(100);
     static final int MAX_PINGS_PER_PERIOD = 10;
 
+    /** How long an outage counts as just ended. The zones of a node need about half of this to catch up at the full load. */
+    static final Duration CATCH_UP_DURATION = Duration.ofSeconds(6);
+
     private final PeerChannels channels;
     private final NodeRuntime runtime;
     private final RoundTrips roundTrips = new RoundTrips();
@@ -28,9 +31,12 @@ final class PeerHealthMonitor implements PeerHealth {
     /** The same peers, the least recently pinged first. Confined to the executor, whose timer runs unless it is empty. */
     private final SequencedMap<Integer, MonitoredPeer> pingOrder = new LinkedHashMap<>();
 
+    private volatile long catchUpEndNs;
+
     PeerHealthMonitor(PeerChannels channels, NodeRuntime runtime) {
         this.channels = channels;
         this.runtime = runtime;
+        catchUpEndNs = runtime.getMonotonicNs();
         executor = runtime.createUrgentScheduler("liveness");
     }
 
@@ -40,8 +46,8 @@ final class PeerHealthMonitor implements PeerHealth {
         if (peer != null) {
             return peer.pollUnreachable();
         }
-        MonitoredPeer added =
-                new MonitoredPeer(nodeId, channels.getChannel(nodeId, PeerChannels.Lane.CONSENSUS), executor);
+        MonitoredPeer added = new MonitoredPeer(
+                nodeId, channels.getChannel(nodeId, PeerChannels.Lane.CONSENSUS), executor, this::onOutageEnded);
         if (peers.putIfAbsent(nodeId, added) == null) {
             executor.execute(() -> {
                 if (pingOrder.isEmpty()) {
@@ -58,6 +64,11 @@ final class PeerHealthMonitor implements PeerHealth {
         MonitoredPeer peer = peers.get(nodeId);
         boolean isPingLate = peer != null && peer.pollUnresponsive();
         return isUnreachable(nodeId) || isPingLate;
+    }
+
+    @Override
+    public boolean hasOutageJustEnded() {
+        return runtime.getMonotonicNs() - catchUpEndNs < 0;
     }
 
     @Override
@@ -93,8 +104,16 @@ final class PeerHealthMonitor implements PeerHealth {
         executor.shutdown();
     }
 
+    private void onOutageEnded() {
+        catchUpEndNs = runtime.getMonotonicNs() + CATCH_UP_DURATION.toNanos();
+    }
+
     private void scheduleTimer() {
+        long startMs = runtime.getMonotonicMs();
         TaskGuard.scheduleTask(executor, new Tick(PERIOD, Duration.ZERO).computeDelayNanos(runtime), () -> {
+            if (runtime.getMonotonicMs() - startMs >= MonitoredPeer.MIN_OUTAGE_MS) {
+                onOutageEnded();
+            }
             TaskGuard.runLogged(this::onTimer);
             if (!pingOrder.isEmpty()) {
                 scheduleTimer();

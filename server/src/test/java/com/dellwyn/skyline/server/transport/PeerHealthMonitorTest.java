@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PeerHealthMonitorTest {
     private static final int PEER_ID = 2;
@@ -50,6 +52,25 @@ class PeerHealthMonitorTest {
         assertThat(isClearedWithin(Duration.ofSeconds(20))).isFalse();
         peer.setPaused(false);
         assertThat(isClearedWithin(Duration.ofMillis(200))).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1300, false", "false, 3000, true", "true, 1300, false", "true, 2500, true"})
+    void reportsTheEndOfALongOutageForAFewSeconds(boolean isLocal, int pauseMs, boolean isReported) {
+        SimulatedProcess paused = isLocal ? process : peer;
+        paused.setPaused(true);
+        for (int step = 0; step < pauseMs / 100; step++) {
+            var _ = health.isUnreachable(PEER_ID);
+            simulation.runFor(Duration.ofMillis(100));
+        }
+        assertThat(health.hasOutageJustEnded()).isFalse();
+
+        paused.setPaused(false);
+        simulation.runFor(Duration.ofMillis(300));
+
+        assertThat(health.hasOutageJustEnded()).isEqualTo(isReported);
+        simulation.runFor(PeerHealthMonitor.CATCH_UP_DURATION);
+        assertThat(health.hasOutageJustEnded()).isFalse();
     }
 
     @Test

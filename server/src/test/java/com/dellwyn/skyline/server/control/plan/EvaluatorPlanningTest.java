@@ -74,6 +74,22 @@ final class EvaluatorPlanningTest {
     }
 
     @Test
+    void nodeOfALargeClusterMonitorsItsTwinsAndSourcesButNotAllNodes() {
+        SimulatedCluster cluster = createWarmCluster(createMembers(60));
+        StateView view = new StateView(cluster.state);
+
+        assertThat(cluster.getOccupiedEvaluators()).isNotEmpty().allSatisfy(evaluator -> {
+            int nodeId = evaluator.getNodeId();
+            List<Integer> neighborIds = view.listEngineNeighborIds(nodeId);
+            assertThat(Stream.concat(Stream.of(nodeId), neighborIds.stream()))
+                    .containsAll(view.findEvaluatorIds(evaluator.getZone()))
+                    .contains(view.findStreamSourceIds(0, evaluator.getZone(), nodeId)
+                            .getFirst());
+            assertThat(view.listEngineNodeIds()).anyMatch(id -> id != nodeId && !neighborIds.contains(id));
+        });
+    }
+
+    @Test
     void restartedNodeKeepsItsEvaluatorsAndALostOneIsReplaced() {
         SimulatedCluster cluster = createWarmCluster(createMembers(3));
         Set<ZoneAssignment> evaluators = Set.copyOf(cluster.getOccupiedEvaluators());

@@ -56,7 +56,12 @@ final class ZoneNode {
                 meters,
                 process.getCoreCount()));
         BacklogReporter reporter = new BacklogReporter(
-                process, views, _ -> hasUnreachablePeer, coordinator::measureBacklogs, candidates::measureBacklogs);
+                process.getNodeId(),
+                process,
+                views,
+                _ -> hasUnreachablePeer,
+                coordinator::measureBacklogs,
+                candidates::measureBacklogs);
         network.startServer(
                 process,
                 Streams.concat(
