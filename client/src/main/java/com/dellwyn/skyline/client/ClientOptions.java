@@ -30,6 +30,9 @@ public final class ClientOptions {
     Duration batchInterval = Duration.ofMillis(5);
     int maxPendingUpdates = 100_000;
 
+    /** A stream that has left its first gateway tries to return after one to three times this. */
+    Duration minReturnDelay = Duration.ofSeconds(20);
+
     // The clocks that measure the age of frames and answers.
     LongSupplier monotonicClockNanos = System::nanoTime;
     LongSupplier systemClockMs = System::currentTimeMillis;
@@ -54,6 +57,7 @@ public final class ClientOptions {
         maxFrameDelay = other.maxFrameDelay;
         batchInterval = other.batchInterval;
         maxPendingUpdates = other.maxPendingUpdates;
+        minReturnDelay = other.minReturnDelay;
         monotonicClockNanos = other.monotonicClockNanos;
         systemClockMs = other.systemClockMs;
     }

@@ -9,8 +9,10 @@ import com.dellwyn.skyline.api.WatchCommand;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +46,7 @@ public final class PackedStream implements AutoCloseable {
     private final Executor listenerExecutor;
     private final StalenessMonitor stalenessMonitor;
     private final long silenceNanos;
+    private final long minReturnDelayNanos;
     private final long frameWaitNanos;
     private final long maxFrameDelayMs;
     private final Consumer<PackedStream> closeHandler;
@@ -62,6 +65,7 @@ public final class PackedStream implements AutoCloseable {
         this.listenerExecutor = listenerExecutor;
         this.closeHandler = closeHandler;
         silenceNanos = options.silenceTimeout.toNanos();
+        minReturnDelayNanos = options.minReturnDelay.toNanos();
         frameWaitNanos = options.frameWaitTimeout.toNanos();
         // The limit keeps deadlines from overflowing.
         maxFrameDelayMs = Math.min(options.maxFrameDelay.toMillis(), Long.MAX_VALUE / 2);
@@ -161,18 +165,28 @@ public final class PackedStream implements AutoCloseable {
     private void maintainConnection() {
         int failureCount = 0;
         int silenceCount = 0;
+        var home = new HomeGateway(gateways, minReturnDelayNanos, silenceNanos);
+        boolean connectsHome = true;
         try {
             while (shouldConnect()) {
-                Gateway gateway = stalenessMonitor.takeFreshGateway().orElseGet(gateways::selectForStream);
+                Optional<Gateway> freshGateway = stalenessMonitor.takeFreshGateway();
+                Gateway gateway = connectsHome ? home.gateway : freshGateway.orElseGet(gateways::selectForStream);
                 var clock = new StreamClock(elapsedClock, maxFrameDelayMs);
                 var current = new WatchConnection(gateways, gateway, clock, listenerExecutor, this::onMessage);
                 resumeQueries(current);
                 // A first answer can take longer than the timeout, so the timeout grows until one arrives.
                 long timeoutNanos = silenceNanos << Math.min(silenceCount, MAX_SILENCE_DOUBLING_COUNT);
-                Thread monitor = Threads.startThread(() -> stalenessMonitor.monitorConnection(current, gateway));
+                List<Thread> monitors = new ArrayList<>();
+                monitors.add(Threads.startThread(() -> stalenessMonitor.monitorConnection(current, gateway)));
+                if (gateway != home.gateway) {
+                    monitors.add(Threads.startThread(home.createMonitor(current)));
+                }
                 Status status = current.awaitEnd(silenceNanos, timeoutNanos, () -> !subscriptions.isEmpty());
-                monitor.interrupt();
-                if (!closed) {
+                monitors.forEach(Thread::interrupt);
+                connectsHome = status.equals(HomeGateway.RETURN_STATUS);
+                if (connectsHome) {
+                    home.recordReturn();
+                } else if (!closed) {
                     gateways.recordFailure(gateway, status);
                 }
                 endConnection(current, Failures.toError(Failures.describeFailure(gateway.url, status)));

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -183,6 +184,37 @@ final class WatcherTest {
         }
         assertThat(probeCount).hasValue(2);
         assertThat(nextCall.gateway()).isNotSameAs(call.gateway());
+    }
+
+    @Test
+    void returnsToItsFirstGatewayOnceThatIsReady() throws Exception {
+        client.close();
+        var options = new ClientOptions(List.of(firstGateway.getUrl(), secondGateway.getUrl()))
+                .setSilenceTimeout(Duration.ofHours(1));
+        options.minReturnDelay = Duration.ofMillis(10);
+        client = new SkylineClient(options);
+        StandingQuery query = client.openWatcher().subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        FakeGateway home = call.gateway();
+        var refusedChecks = new Semaphore(0);
+        home.healthHandler = () -> {
+            refusedChecks.release();
+            return HealthCheck.NOT_SERVING;
+        };
+        call.frames().onCompleted();
+        WatchCall awayCall = firstGateway.takeWatchCall();
+        assertThat(awayCall.gateway()).isNotSameAs(home);
+        sendAnswer(awayCall, awayCall.takeCommand().getSubscribe(), 1, true, List.of(5L, 9L), "+A");
+        query.awaitAnswer(_ -> true, TIMEOUT);
+        refusedChecks.drainPermits();
+        refusedChecks.acquire(10);
+        assertThat(calls).isEmpty();
+
+        home.healthHandler = () -> HealthCheck.SERVING;
+
+        WatchCall homeCall = firstGateway.takeWatchCall();
+        assertThat(homeCall.gateway()).isSameAs(home);
+        assertThat(homeCall.takeCommand().getSubscribe().getMinCutList()).containsExactly(5L, 9L);
     }
 
     @Test
