@@ -47,6 +47,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -148,6 +149,11 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     /** Returns the term that this replica leads, or {@link #NOT_LEADER}. */
     long getLeaderTerm() {
         return leaderTerm;
+    }
+
+    /** See {@link Replica#getFollowedNodeId}. It does not wait for the replica to open. */
+    OptionalInt getFollowedNodeId() {
+        return replica.isDone() ? getReplica().getFollowedNodeId() : OptionalInt.empty();
     }
 
     /** Returns a committed sequence whose changes have been passed to the feed. */

@@ -104,6 +104,7 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
             if (term != HostedPartition.NOT_LEADER) {
                 response.putTerms(partition, term);
             }
+            hosted.getFollowedNodeId().ifPresent(nodeId -> response.putFollowedNodeIds(partition, nodeId));
         });
         observer.onNext(response.build());
         observer.onCompleted();

@@ -35,6 +35,9 @@ public interface Replica<R> {
     /** Returns the node that this replica last knew as the leader. */
     OptionalInt getLeaderNodeId();
 
+    /** Returns the leader if that is another node, and this replica has heard from it within the last two or three heartbeats. */
+    OptionalInt getFollowedNodeId();
+
     /** Returns whether this replica has caught up since its start, and so votes. */
     boolean isCaughtUp();
 

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -69,11 +70,14 @@ public final class Leaders {
         long claimRoundTripNanos;
     }
 
+    private record Poll(long startNanos, Map<Integer, Integer> followedNodeIds) {}
+
     private final NodeRuntime runtime;
     private final Peers peers;
     private final Supplier<ClusterView> views;
     private final Map<Integer, Leadership> leaderships = new HashMap<>();
     private final Map<Integer, Long> nextPollNanosByNode = new HashMap<>();
+    private final Map<Integer, Poll> lastPollsByNode = new HashMap<>();
 
     public Leaders(Peers peers, Supplier<ClusterView> views) {
         runtime = peers.getRuntime();
@@ -95,7 +99,10 @@ public final class Leaders {
         return getUnclaimedNanos(partition) > UNREACHABLE_NANOS;
     }
 
-    /** Returns whether no replica claims to lead {@code partition}, and most of them answer no ping, so that none can. */
+    /**
+     * Returns whether no replica claims to lead {@code partition}, and no election will change that: most of them answer no ping,
+     * or all others follow one that this node does not reach.
+     */
     synchronized boolean isCutOff(int partition) {
         long unclaimedNanos = getUnclaimedNanos(partition);
         // A leader that is only slow answers the first poll at once.
@@ -106,7 +113,25 @@ public final class Leaders {
         // The first call starts the pings.
         long silentCount =
                 nodeIds.stream().filter(peers.getHealth()::isUnresponsive).count();
-        return 2 * silentCount > nodeIds.size() && unclaimedNanos > CUT_OFF_NANOS;
+        return unclaimedNanos > CUT_OFF_NANOS
+                && (2 * silentCount > nodeIds.size()
+                        || nodeIds.stream().anyMatch(nodeId -> isUnreachableLeader(partition, nodeId, nodeIds)));
+    }
+
+    /** If this node has one of the replicas, that one follows no leader, and has the leadership moved instead. */
+    private boolean isUnreachableLeader(int partition, int leaderId, List<Integer> nodeIds) {
+        long nowNanos = runtime.getMonotonicNs();
+        // Followers name a failed leader for a few heartbeats.
+        long minStartNanos = getLeadership(partition).firstReportNanos + CUT_OFF_NANOS;
+        return nodeIds.size() > 1
+                && peers.getHealth().isUnreachable(leaderId)
+                && nodeIds.stream()
+                        .filter(nodeId -> nodeId != leaderId)
+                        .map(lastPollsByNode::get)
+                        .allMatch(poll -> poll != null
+                                && poll.startNanos() - minStartNanos > 0
+                                && nowNanos - poll.startNanos() < CLAIM_VALIDITY_NANOS
+                                && Objects.equals(poll.followedNodeIds().get(partition), leaderId));
     }
 
     /** Returns for how long polls have found no leader, less the excess of slow links. */
@@ -257,6 +282,7 @@ public final class Leaders {
             return;
         }
         peers.getHealth().recordRoundTrip(nodeId, startNanos, nowNanos);
+        lastPollsByNode.put(nodeId, new Poll(startNanos, claims.get().getFollowedNodeIdsMap()));
         claims.get().getTermsMap().forEach((partition, term) -> {
             Leadership leadership = leaderships.computeIfAbsent(partition, _ -> new Leadership());
             if (term >= leadership.term) {

@@ -321,7 +321,8 @@ final class GatewayQuery {
             demoted.link.demoteSource(demoted);
         } else {
             shadow = null;
-            demoted.link.removeOpening(demoted, false);
+            // After a lag this gateway may be failing, and the client's token still names the old source.
+            demoted.link.removeOpening(demoted, lagNs > 0);
         }
         promoted.link.startSource(promoted, point == null ? createResumePoint() : point, priority);
         promoted.faultNanos -= lagNs;

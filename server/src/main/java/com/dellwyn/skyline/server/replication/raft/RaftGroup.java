@@ -58,6 +58,7 @@ public final class RaftGroup {
 
     private int lastLedTerm;
     private boolean stopped;
+    private volatile boolean isFollowing;
     private volatile RejoinProtocol rejoin;
     private volatile @Nullable String stopCause;
 
@@ -125,6 +126,7 @@ public final class RaftGroup {
             electSoleVoter();
             snapshotter.onTick();
             comparison.onTick();
+            isFollowing = !isLeading() && link.hasLiveLeader();
         });
     }
 
@@ -299,6 +301,7 @@ public final class RaftGroup {
 
     void stop() {
         stopped = true;
+        isFollowing = false;
         snapshotter.cancelDownload();
         checkLeadershipLost();
     }
@@ -318,6 +321,11 @@ public final class RaftGroup {
     /** Returns whether the state machine has been told that it leads. */
     boolean isLeading() {
         return announcedTerm != 0;
+    }
+
+    /** Returns whether this replica had just heard from a leader at its last tick. Thread-safe. */
+    boolean isFollowing() {
+        return isFollowing;
     }
 
     /** Returns the last term whose leadership was announced, or 0. */

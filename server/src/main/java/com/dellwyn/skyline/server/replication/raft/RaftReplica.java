@@ -134,6 +134,12 @@ public final class RaftReplica<R> implements Replica<R> {
     }
 
     @Override
+    public OptionalInt getFollowedNodeId() {
+        RaftGroup current = group;
+        return current != null && current.isFollowing() ? getLeaderNodeId() : OptionalInt.empty();
+    }
+
+    @Override
     public OptionalInt getLeaderNodeId() {
         RaftGroup current = group;
         RaftEndpoint leader = current == null || closed || host.loop().isBlocked()
