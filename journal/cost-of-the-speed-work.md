@@ -26,3 +26,21 @@ The first run of 0.6.0 timed out after its window without a report; its interval
 **The start of the load decides most of these runs.** Its maximum was 3.2 to 14 s, and 50 s on `overlap`. Except on `independent`, the first 5 s applied only 25,000 to 55,000 updates/s.
 Control then shed second evaluators although nodes and driver took only 22 to 28 cores, and restored them slowly. So the lower CPU time is partly lost redundancy, and not a gain.
 [The placement's entry](placement-by-cpu-time.md) names two rules that may cause that. The build has a slow rule for kept products, which `63750c76` corrected.
+
+## The runs of `25258a9e`
+
+A later build, with that correction, ran on the same kind of machine. Only this summary survives: **the seeds, the order of the runs and their other fields were lost.** One value is one run, and no verified answer was wrong.
+
+| workload | held | end-to-end p99, ms | maximum in the warm-up, s | cores |
+| --- | --- | --- | --- | --- |
+| `anticorrelated`, 0.6.0 | yes | 460, 330, 317 | 2.2 to 3.3 | 17.0 to 18.7 |
+| `anticorrelated` | yes | 724, 370, 334 | 5.2 to 10.3 | 20.1 to 20.7 |
+| `anticorrelated`, one evaluator per zone | yes | 199, 201, 194 | 1.0 to 1.2 | 13.7 to 15.1, in 15 to 16 GB |
+| `metro` | **no** | 3,203 | 10.7 | 20.7 |
+| `highway` | **no** | 10,551 | 18 | 24 |
+| `world` | **no** | 6,996 | 27 | 22 |
+| `overlap` | **no** | 7,762 | 28 | 25 |
+| `anticorrelated --variant surge` | **no** | 14,778 | 30 | 20 |
+| `overlap --port-pickups 10000` | **no** | 34,898 | 50 | 25 |
+
+The summary's row for `metro` also covered the run of `f0a9906c` above, so its warm-up and cores may be of either build. The runs with one evaluator did not alternate with another version.
