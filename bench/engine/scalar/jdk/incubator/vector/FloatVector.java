@@ -68,6 +68,10 @@ public record FloatVector(float lane) implements Vector<Float> {
         return new FloatVector(mask.isSet() ? ((FloatVector) other).lane : lane);
     }
 
+    public FloatVector blend(long other, VectorMask<Float> mask) {
+        return blend((float) other, mask);
+    }
+
     public FloatVector blend(float other, VectorMask<Float> mask) {
         return new FloatVector(mask.isSet() ? other : lane);
     }
