@@ -36,6 +36,12 @@ public final class JvmOptions {
     private static final long MIN_YOUNG_MB = 384;
     private static final long MAX_YOUNG_MB = 1024;
 
+    /** From this many cores on, the JVM starts at least 12 compiler threads. */
+    private static final int MIN_LARGE_MACHINE_CORE_COUNT = 16;
+
+    private static final int MIN_COMPILER_THREAD_COUNT = 4;
+    private static final int CORES_PER_COMPILER_THREAD = 3;
+
     private static final long MIN_ELASTIC_HEAP_MB = 1024;
 
     /** The collector's tables take 2% of this in resident memory, whether it is used or not. */
@@ -141,6 +147,7 @@ public final class JvmOptions {
                 "-XX:InlineSmallCode=500",
                 "-XX:+ExitOnOutOfMemoryError"));
         flags.addAll(CompilerDirectives.createFlags(coreCount, settings.getNodesPerMachine(), extraFlags));
+        flags.addAll(createCompilerThreadFlags(coreCount, settings.getNodesPerMachine()));
         flags.addAll(VectorKernels.createFlags());
         if (!hasHeapSize) {
             flags.add("-Xmx" + heapMb + "m");
@@ -161,6 +168,18 @@ public final class JvmOptions {
         }
         flags.addAll(extraFlags);
         return flags;
+    }
+
+    /**
+     * Each JVM sizes its compiler for the whole machine, and all nodes compile at the start of a load. Their compilers would then take
+     * more than the cores that the load leaves free. See journal/start-of-a-load.md.
+     */
+    static List<String> createCompilerThreadFlags(int coreCount, int nodesPerMachine) {
+        if (nodesPerMachine == 1 || coreCount < MIN_LARGE_MACHINE_CORE_COUNT) {
+            return List.of();
+        }
+        int threadCount = Math.max(MIN_COMPILER_THREAD_COUNT, coreCount / nodesPerMachine / CORES_PER_COMPILER_THREAD);
+        return List.of("-XX:CICompilerCount=" + threadCount);
     }
 
     static long computeYoungMb(long heapMb, int coreCount) {

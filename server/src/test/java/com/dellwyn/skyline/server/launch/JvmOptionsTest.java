@@ -17,6 +17,14 @@ final class JvmOptionsTest {
     }
 
     @Test
+    void limitsTheCompilerThreadsOfNodesThatShareALargeMachine() {
+        assertThat(JvmOptions.createCompilerThreadFlags(32, 3)).containsExactly("-XX:CICompilerCount=4");
+        assertThat(JvmOptions.createCompilerThreadFlags(64, 3)).containsExactly("-XX:CICompilerCount=7");
+        assertThat(JvmOptions.createCompilerThreadFlags(32, 1)).isEmpty();
+        assertThat(JvmOptions.createCompilerThreadFlags(4, 3)).isEmpty();
+    }
+
+    @Test
     void sizesTheHeapForTheMachine() {
         assertThat(createFlags(1, 4000, "")).contains("-Xmx2600m");
         assertThat(createFlags(3, 6000, "")).contains("-Xmx1300m");
