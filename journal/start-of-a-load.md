@@ -48,3 +48,21 @@ The table has the least-squares effects, with a term for the host's drift, which
 | A compiling node sheds early only after 3 s of late cuts. | In the simulation, a stall of 3 s had cost 6 evaluators, and now costs none. A load that does not fit is shed about 2 s later. |
 | The nodes of one host keep 12% of their cores in reserve, instead of 20%. | A simulated machine that had held all evaluators before a burst got 5 of 17 never back, and now gets all. |
 | **Rejected:** a mild overload of most warm nodes must last 3 s instead of 1.5 ([patch](start-of-a-load/widespread-overload.patch)). | It survives a simulated stall of 3 s, but a load that fits only with one evaluator was then late for 13 s instead of never. |
+
+## Compiler threads and the young generation
+
+Each JVM started 15 compiler threads, as if it had the machine alone. These runs alternated on an idle machine of 32 vCPUs, with a warm-up of 15 s and a window of 25 s.
+The build had the changes above, with the lag of 600 ms also for silent nodes, and made every first certificate partial that this spared 16 rivals. No run shed an evaluator, and no verified answer was wrong.
+
+| | `anticorrelated`: p99, ms | maximum in the warm-up, s | cores | GB | `metro`: p99, maximum in the warm-up |
+| --- | --- | --- | --- | --- | --- |
+| 15 compiler threads | 801, 583 | 1.9, 3.3 | 24.7, 22.9 | 24.3, 23.7 | 403 ms, 3.3 s |
+| **4 compiler threads** | 444, 390 | 1.6, 2.5 | 23.1, 22.6 | 23.5, 23.3 | 308 ms, 3.7 s |
+| The same with a young generation of 384 MB instead of 768 | 646, 511 | 2.4, 2.0 | 22.7, 23.4 | 22.0, 21.9 | |
+
+So the larger young generation stays: it lowers the p99 by a quarter, for 1.5 GB. Why fewer compiler threads also help after the warm-up is not established.
+
+## The heap's expansion under load
+
+Each heap shrank 4 to 8 s into the load, grew by about 15 MB/s, and expanded to its maximum once that added up to 128 MB. That pause took 96 to 111 ms, once per node between seconds 13 and 86,
+and the young generation then touched 600 MB of new pages. Growth of up to 64 MB/s is now left to the collector's own steps.

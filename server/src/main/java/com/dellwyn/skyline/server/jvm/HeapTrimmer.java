@@ -30,6 +30,9 @@ public final class HeapTrimmer {
     private static final Duration INTERVAL = Duration.ofMillis(500);
     private static final long MIN_GROWTH_BYTES = 128 << 20;
 
+    /** Per sample. The collector's own steps then cost less than an expansion, whose pause takes about 100 ms. */
+    private static final long MAX_SLOW_GROWTH_BYTES = 32 << 20;
+
     /** At the full load, garbage alone varies the size of the old generation by up to 280 MB. */
     private static final long MIN_LIVE_CHANGE_BYTES = 320 << 20;
 
@@ -77,7 +80,7 @@ public final class HeapTrimmer {
     private long collectionCountAtGrowth;
     private int sampleCountSinceGrowth;
 
-    /** The smallest size of the heap since the last shrinking. */
+    /** The size of the heap after the last shrinking, which follows slow growth. */
     private long shrunkHeapByteCount;
 
     /** The size of the old generation at the last shrinking, or {@code EXPANDED}. */
@@ -133,7 +136,7 @@ public final class HeapTrimmer {
         if (oldByteCount - steadyOldByteCount >= MIN_LIVE_CHANGE_BYTES) {
             recordGrowth(oldByteCount, collectionCount);
         }
-        shrunkHeapByteCount = Math.min(shrunkHeapByteCount, heapByteCount);
+        shrunkHeapByteCount = Math.min(shrunkHeapByteCount + MAX_SLOW_GROWTH_BYTES, heapByteCount);
         if (needsExpansion(oldByteCount, heapByteCount)) {
             recordGrowth(oldByteCount, collectionCount);
             if (shrunkOldByteCount != EXPANDED) {

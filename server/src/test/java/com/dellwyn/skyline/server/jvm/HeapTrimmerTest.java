@@ -78,6 +78,15 @@ class HeapTrimmerTest {
     }
 
     @Test
+    void leavesTheSlowGrowthOfAShrunkHeapToTheCollector() {
+        shrinkHeap();
+
+        for (long growthMb = 0; growthMb < 600; growthMb += 20) {
+            assertThat(selectActions(4500 + growthMb, 4000 + growthMb)).doesNotContain(EXPAND);
+        }
+    }
+
+    @Test
     void collectsEarlierNearTheMaximum() {
         assertThat(selectActions(MAX_HEAP_MB, 6800, 6810, 6830)).containsExactly(COLLECT, NONE, COLLECT);
     }
