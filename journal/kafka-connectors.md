@@ -45,6 +45,17 @@ so the kill test's closing records are now 240 s ahead instead of 30. The test o
 
 The two sequences above failed before the change. Without the gain, 12 of the 27 cases fail; with commits at any offset, 2 do. The two model tests also kept their promises on 60 seeds each.
 
+**That first fix still lost records.** The independent check's fuzzer of short topics found 615 of 5,000,000: a record passed from one run into the adjacent one, and the first was committed alone.
+Linking the two left 1 of 20,000,000: half of a settled run, read again, reached records that the whole run had not. The cause of both is that joining depended on a run's first time, which a restart changes.
+Runs are now gone. Each record exceeds its truck's open records directly, and keeps the offset of the first record of its chain uncommitted. A new task can then only assign lower times to settled records,
+and the same ones to all others. The fuzzer found nothing in 20,000,000 topics of up to 19 records. The report was overlooked for 38 minutes, in which speed changes landed.
+
+Three costs remain, and the manual states them.
+
+- The gain also counts against updates with their own times. A null value that is an hour late supersedes a return with an `observed_at_ms` of up to 36 s later. An update without a time through the API would get the time of its arrival, which is later still.
+- A record that was refused as over 5 minutes ahead can be accepted when it is delivered again. It then raises the watermark, and the uncommitted records after it apply a second time, in order.
+- A record that is 1.5 s out of order within its truck delays the commit by 150 s.
+
 The sink never waits for a result in `put`. Every update has a time, so retries need no order. Committing the consumed offsets, which is the default of `preCommit`, fails `ConnectorsTest` too.
 
 `PERMISSION_DENIED` is the code both for another carrier's truck and for a token without the scope. The second must not empty a topic into the dead-letter topic.

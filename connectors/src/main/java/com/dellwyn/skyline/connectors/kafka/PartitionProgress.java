@@ -8,36 +8,17 @@ import org.jspecify.annotations.Nullable;
  * Finds the offset of one topic partition that may be committed.
  *
  * <p>Invariant: a task that starts at that offset assigns every unfinished or future record the same time as this one. So the offset
- * is that of a record that raised the {@link RecordClock}'s watermark, and no run that is open or has an unfinished record starts
- * before it. No idle time releases an offset, because the next record can have any timestamp.
+ * is that of a record that raised the {@link RecordClock}'s watermark, and is not after the origin of an open or unfinished record. No idle time releases an offset, because the next record can have any timestamp.
  */
 final class PartitionProgress {
     /** The cluster refuses times that are further ahead. */
     private static final long MAX_FUTURE_MS = 300_000;
 
-    /** The records from one that raised the watermark until the next. */
-    private static final class Segment {
-        final long firstOffset;
-
-        /** The unfinished records, and the unsettled runs that start here. */
-        int referenceCount;
-
-        Segment(long firstOffset) {
-            this.firstOffset = firstOffset;
-        }
-
-        Runnable acquire() {
-            referenceCount++;
-            return () -> referenceCount--;
-        }
-    }
-
     /** A record whose offset cannot be committed yet. */
     final class Entry {
-        private final Segment segment = segments.getLast();
+        private Segment segment = segments.getLast();
         private final @Nullable Long timestampMs;
         private final boolean isInFuture;
-        private RecordClock.@Nullable Run run;
 
         private Entry(@Nullable Long timestampMs, boolean isInFuture) {
             this.timestampMs = timestampMs;
@@ -55,16 +36,16 @@ final class PartitionProgress {
                         "the record has no observed_at_ms, and its timestamp %d is over %d ms ahead of the worker's clock"
                                 .formatted(timestampMs, MAX_FUTURE_MS));
             }
-            run = clock.addToRun(truckId, timestampMs, segment::acquire);
-            return run.getLastTimeMs();
+            RecordClock.Assignment assignment = clock.assignTime(truckId, timestampMs, segment);
+            segment.referenceCount--;
+            segment = assignment.origin();
+            segment.referenceCount++;
+            return assignment.timeMs();
         }
 
         /** Call it once, when the record is acknowledged or reported as bad. */
         void markFinished() {
             segment.referenceCount--;
-            if (run != null) {
-                run.release();
-            }
         }
     }
 

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.connectors.kafka;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
@@ -15,64 +16,34 @@ import java.util.TreeMap;
  * the stored value at a tie, so it would otherwise drop the record. Two rules ensure that:
  *
  * <ul>
- *   <li>A record whose time would be at most {@link #MAX_DISORDER_MS} below an open {@link Run} of its truck, or within it, joins
- *       that run, and gets 1 ms more than its last record.
- *   <li>A record that is further behind the <i>watermark</i>, the highest timestamp so far, gains 1 ms per {@link #LATENESS_DIVISOR}
- *       ms of the excess. A run closes once that gain exceeds all that its records have gained, so it need not be remembered.
+ *   <li>A record gets at least 1 ms more than each such <i>open</i> record. If it is at most {@link #MAX_DISORDER_MS} behind the
+ *       <i>watermark</i>, the highest timestamp so far, it also gets more than those with higher timestamps.
+ *   <li>A record that is further behind gains 1 ms per {@link #LATENESS_DIVISOR} ms of the excess. A record closes once the gain of
+ *       its timestamp exceeds its own, so it need not be remembered.
  * </ul>
  */
 final class RecordClock {
     private static final long MAX_DISORDER_MS = 2_000;
 
-    /** A lower value distorts the times of late records more, and a higher one keeps runs open and offsets uncommitted for longer. */
+    /** A lower value distorts the times of late records more, and a higher one keeps records open and offsets uncommitted for longer. */
     private static final long LATENESS_DIVISOR = 100;
 
-    /** The watermark also rises by 1 ms per this many records, so that runs close during a backlog of older records. */
+    /** The watermark also rises by 1 ms per this many records, so that records close during a backlog of older ones. */
     private static final int RECORDS_PER_WATERMARK_MS = 256;
 
-    /** Records of one truck with consecutive times. */
-    static final class Run {
-        private final String truckId;
-        private final long firstTimeMs;
-        private final Runnable onSettled;
-        private long lastTimeMs;
-        private long closingWatermarkMs = Long.MIN_VALUE;
-
-        /** The unfinished records, and 1 while the run is open. */
-        private int referenceCount = 1;
-
-        private Run(String truckId, long firstTimeMs, Runnable onSettled) {
-            this.truckId = truckId;
-            this.firstTimeMs = firstTimeMs;
-            this.onSettled = onSettled;
-            lastTimeMs = firstTimeMs - 1;
-        }
-
-        long getLastTimeMs() {
-            return lastTimeMs;
-        }
-
-        /** Call it once for each record of the run, when it is finished. */
-        void release() {
-            if (--referenceCount == 0) {
-                onSettled.run();
-            }
+    /** A clock that starts at {@code origin}, or before it, assigns the record the same time. */
+    record Assignment(String truckId, long timestampMs, long timeMs, Segment origin) {
+        private long getClosingWatermarkMs() {
+            return timestampMs + MAX_DISORDER_MS + (timeMs + 1 - timestampMs) * LATENESS_DIVISOR;
         }
     }
 
-    /** Lets a new run delay the commit. */
-    interface CommitGuard {
-        /** Keeps the last added record uncommitted until the result is called. */
-        Runnable acquire();
-    }
+    /** Each holds a reference to its origin. */
+    private final PriorityQueue<Assignment> openAssignments =
+            new PriorityQueue<>(Comparator.comparingLong(Assignment::getClosingWatermarkMs));
 
-    /** A run's closing watermark may have risen since it was queued. */
-    private record Closing(long watermarkMs, Run run) {}
-
-    private final PriorityQueue<Closing> closings = new PriorityQueue<>(Comparator.comparingLong(Closing::watermarkMs));
-
-    /** Each truck's open runs, by their first times. */
-    private final Map<String, NavigableMap<Long, Run>> runsByTruckId = new HashMap<>();
+    /** Each truck's open assignments by timestamp, without those whose time a lower timestamp has reached. So the times rise too. */
+    private final Map<String, NavigableMap<Long, Assignment>> assignmentsByTruckId = new HashMap<>();
 
     private long watermarkMs = Long.MIN_VALUE;
     private int recordsAtWatermarkCount;
@@ -87,46 +58,41 @@ final class RecordClock {
         if (isHighest || ++recordsAtWatermarkCount == RECORDS_PER_WATERMARK_MS) {
             watermarkMs = Math.max(timestampMs, watermarkMs + 1);
             recordsAtWatermarkCount = 0;
-            closeRuns();
+            closeAssignments();
         }
         return isHighest;
     }
 
-    /** Adds a record to a run, whose last time is then the record's. The watermark must include {@code timestampMs}. */
-    Run addToRun(String truckId, long timestampMs, CommitGuard guard) {
-        long timeMs = timestampMs + Math.max(0, watermarkMs - timestampMs - MAX_DISORDER_MS) / LATENESS_DIVISOR;
-        NavigableMap<Long, Run> runs = runsByTruckId.computeIfAbsent(truckId, unused -> new TreeMap<>());
-        Map.Entry<Long, Run> latest = runs.floorEntry(timeMs + MAX_DISORDER_MS);
-        boolean isNew = latest == null || timeMs > latest.getValue().lastTimeMs;
-        Run run = latest == null || isNew ? new Run(truckId, timeMs, guard.acquire()) : latest.getValue();
-        // Runs must not overlap.
-        for (Run next = runs.get(run.lastTimeMs + 1); next != null; next = runs.get(run.lastTimeMs + 1)) {
-            run = next;
+    /** The watermark must include {@code timestampMs}. {@code segment} is the record's own. */
+    Assignment assignTime(String truckId, long timestampMs, Segment segment) {
+        long excessMs = Math.max(0, watermarkMs - timestampMs - MAX_DISORDER_MS);
+        long timeMs = timestampMs + excessMs / LATENESS_DIVISOR;
+        NavigableMap<Long, Assignment> assignments =
+                assignmentsByTruckId.computeIfAbsent(truckId, unused -> new TreeMap<>());
+        Map.Entry<Long, Assignment> previous =
+                excessMs == 0 ? assignments.lastEntry() : assignments.floorEntry(timestampMs);
+        Assignment assignment = previous == null || previous.getValue().timeMs < timeMs
+                ? new Assignment(truckId, timestampMs, timeMs, segment)
+                : new Assignment(truckId, timestampMs, previous.getValue().timeMs + 1, previous.getValue().origin);
+        Iterator<Assignment> higherAssignments =
+                assignments.tailMap(timestampMs).values().iterator();
+        while (higherAssignments.hasNext() && higherAssignments.next().timeMs <= assignment.timeMs) {
+            higherAssignments.remove();
         }
-        run.referenceCount++;
-        run.lastTimeMs++;
-        run.closingWatermarkMs = Math.max(
-                run.closingWatermarkMs,
-                timestampMs + MAX_DISORDER_MS + (run.lastTimeMs + 1 - timestampMs) * LATENESS_DIVISOR);
-        if (isNew) {
-            runs.put(timeMs, run);
-            closings.add(new Closing(run.closingWatermarkMs, run));
-        }
-        return run;
+        assignments.put(timestampMs, assignment);
+        openAssignments.add(assignment);
+        assignment.origin.referenceCount++;
+        return assignment;
     }
 
-    private void closeRuns() {
-        while (!closings.isEmpty() && closings.element().watermarkMs <= watermarkMs) {
-            Run run = closings.remove().run;
-            if (run.closingWatermarkMs > watermarkMs) {
-                closings.add(new Closing(run.closingWatermarkMs, run));
-                continue;
-            }
-            runsByTruckId.computeIfPresent(run.truckId, (truckId, runs) -> {
-                runs.remove(run.firstTimeMs);
-                return runs.isEmpty() ? null : runs;
+    private void closeAssignments() {
+        while (!openAssignments.isEmpty() && openAssignments.element().getClosingWatermarkMs() <= watermarkMs) {
+            Assignment assignment = openAssignments.remove();
+            assignment.origin.referenceCount--;
+            assignmentsByTruckId.computeIfPresent(assignment.truckId, (truckId, assignments) -> {
+                assignments.remove(assignment.timestampMs, assignment);
+                return assignments.isEmpty() ? null : assignments;
             });
-            run.release();
         }
     }
 }

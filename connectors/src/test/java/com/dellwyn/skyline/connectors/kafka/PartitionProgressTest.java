@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,8 +84,32 @@ final class PartitionProgressTest {
         assertThat(finishRecord(3, "T1", 900_000)).isEqualTo(900_981);
     }
 
+    /** The timestamps are relative. The last record arrives after a restart, and ties with an earlier one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0 1 -2000 2100 0", "0 -50 2300 -49 -2048 -4047 7952 2 -4047"})
+    void restartInDisorderedRecordsLosesNoTie(String timestamps) {
+        long[] timestampsMs = Arrays.stream(timestamps.split(" "))
+                .mapToLong(text -> 1_000_000 + Long.parseLong(text))
+                .toArray();
+        int lastOffset = timestampsMs.length - 1;
+        long tiedTimeMs = 0;
+        for (int offset = 0; offset < lastOffset; offset++) {
+            long timeMs = finishRecord(offset, "T1", timestampsMs[offset]);
+            if (timestampsMs[offset] <= timestampsMs[lastOffset]) {
+                tiedTimeMs = Math.max(tiedTimeMs, timeMs);
+            }
+        }
+        int committedOffset = (int) progress.findRestartOffset();
+
+        progress = new PartitionProgress();
+        for (int offset = committedOffset; offset < lastOffset; offset++) {
+            finishRecord(offset, "T1", timestampsMs[offset]);
+        }
+        assertThat(finishRecord(lastOffset, "T1", timestampsMs[lastOffset])).isGreaterThan(tiedTimeMs);
+    }
+
     @Test
-    void longRunContinuesAboveTheNextRun() {
+    void manyLateTiesDoNotBlockAHigherTimestamp() {
         finishRecord(0, "T1", 1_000_000);
         List<Long> timesMs = new ArrayList<>();
         for (int offset = 1; offset <= 3_100; offset++) {
