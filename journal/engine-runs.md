@@ -139,3 +139,43 @@ For a single query on data that was never indexed, BSkyTree is far faster.
   CPU. Its time is the best of 3 calls of `Execute`, without reading the points, computing distances or copying its input.
 - The command writes the points as four costs in [0, 1] (`*.points.csv`), and the row numbers of the answer
   (`*.members.txt`).
+
+## Runs of version 0.7.0
+
+The figures above were still the published ones five releases later, so I repeated the runs at `72773577`, on 4 vCPUs of the same kind of machine beside other load. The default filter depth is now 3.
+Seeds, scale and intervals are those of the [method](#method). Every verified answer was exact, and no run had a refetch.
+
+| workload | variant | cores | shipped per update | candidates per zone |
+| --- | --- | --- | --- | --- |
+| independent | **default** | 0.45 (0.39–0.50) | 1.95 (1.95–2.01) | 14,673 |
+| independent | no events | 18.3 (17.7–24.0) | | |
+| independent | no feedback | 0.46 (0.46–0.54) | 2.91 (2.89–3.03) | 21,079 |
+| independent | one lane | 1.28 (1.27–1.32) | | |
+| independent | per-query forwarding (extrapolated) | 8.2 (7.1–8.5) | 101 (100–107) | 5,104 per query |
+| anticorrelated | **default** | 0.76 (0.75–0.79) | 5.99 (5.91–5.99) | 42,655 |
+| anticorrelated | no events | 38.5 (37.7–41.8) | | |
+| anticorrelated | no feedback | 0.86 (0.79–0.94) | 10.6 (10.5–10.7) | 75,754 |
+| anticorrelated | one lane | 2.07 (2.04–2.15) | | |
+| anticorrelated | per-query forwarding (extrapolated) | 49.8 (45.4–50.6) | 897 (891–912) | 46,451 per query |
+
+- **These two workloads cost the same as in the first table:** 0.45 and 0.76 cores, against 0.48 and 0.75. At this scale, the later work on the engine gained nothing here that this machine can show.
+- `--scalar` ended with `NoSuchMethodError`, because the engine had begun to call an overload of `blend` that the one-lane vectors lacked. That had happened once before.
+  `ScalarVectorsTest` now compares them with the engine's class files. The one-lane rows ran with that fix.
+
+Zones hold more candidates than [before](#zone-size), as mean / maximum of 13 zones with seed 311. I did not repeat scale 10, which needs a heap of 40 GB.
+
+| scale | `independent` | `anticorrelated` |
+| --- | --- | --- |
+| 1 | 82,632 / 100,022 | 160,178 / 210,051 |
+| 3 | 103,177 / 196,478 | 226,060 / 441,380 |
+
+One query against BSkyTree, with 9 pickups of seed 101. SkyBench is at the same commit, and its time is thread CPU time. Both programs returned the same set for all 18.
+
+|  | independent | anticorrelated |
+| --- | --- | --- |
+| answer size | 396 (336–439) | 7,416 (7,306–7,998) |
+| BSkyTree, ms | 19.7 (15.7–23.8) | 487 (365–537) |
+| this engine with its index, ms | 0.21 (0.16–0.28) | 1.59 (1.17–2.55) |
+| its slowest timed pickup, ms | 3.3 | 3.4 |
+| index: CPU seconds to build | 51 | 82 |
+| index: heap, GB | 3.0 | 5.8 |
