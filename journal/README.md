@@ -153,3 +153,4 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Review of the tests that changed after 0.2.0](review-of-changed-tests.md)
 - [The documents against the brief](documents-against-the-brief.md)
 - [Review against the libraries](library-review.md)
+- [The size and the layout of the server](size-of-the-server.md)
