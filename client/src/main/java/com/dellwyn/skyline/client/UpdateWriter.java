@@ -374,7 +374,7 @@ public final class UpdateWriter implements AutoCloseable {
         lock.lock();
         try {
             if (refused) {
-                window.onBatchRefused(updateCount);
+                window.onBatchRefused(updateCount, nowNanos);
             }
             window.onBatchEnded(updateCount, updateCount - retriedCount, sentNanos, nowNanos);
             for (BatchEntry entry : batch) {
