@@ -46,3 +46,9 @@ At the end, with no update being sent, the partition nodes had a median of 40% i
 4. Pace a split of many zones by the partition nodes' CPU time, and count the messages of idle streams.
 
 The first three were changed afterwards, and have run only in the simulation and in unit tests. Repeat this run with the sampler at a longer interval. Rehearse the harness on more than 12 nodes first: with three, no node is outside the gateway pool, so the mistake could not show.
+
+## The second run
+
+This question was written before the machines were borrowed again. The first three changes above have run only in the simulation, which does not price messages. The harness was rehearsed on 14 nodes, and samples every 10 s.
+
+**Do 250 one-core machines now hold the load, and keep right answers while machines are killed and cut off?**
