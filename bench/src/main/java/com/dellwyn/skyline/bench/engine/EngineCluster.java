@@ -67,7 +67,7 @@ final class EngineCluster implements Upstream {
     /** The same with at most {@code maxLoadedCount} of the zones, at even intervals of their indices. */
     EngineCluster(PartitionedFleet fleet, int zoneCount, int maxLoadedCount, int reserveDepth, CpuTimer loadTimer) {
         sequences = new long[fleet.getPartitionCount()];
-        zoneMap = new TileMap(fleet.getPositionSample(), zoneCount);
+        zoneMap = TileMap.createZones(fleet.getPositionSample(), zoneCount);
         int tileCount = zoneMap.getTiles().size();
         int loadedCount = Math.min(maxLoadedCount, tileCount);
         publishedCuts = new long[loadedCount][];

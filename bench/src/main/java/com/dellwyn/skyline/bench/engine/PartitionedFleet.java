@@ -57,7 +57,7 @@ final class PartitionedFleet {
                 positionSample.add(getPosition(truck));
             }
         }
-        TileMap regions = new TileMap(positionSample, partitionCount);
+        TileMap regions = TileMap.createRegions(positionSample, partitionCount);
         partitions = new int[truckCount];
         slots = new int[truckCount];
         slotCounts = new int[regions.getTiles().size()];

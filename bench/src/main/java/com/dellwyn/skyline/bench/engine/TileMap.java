@@ -7,8 +7,10 @@ import com.dellwyn.skyline.server.proto.KdEntry.Axis;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -18,11 +20,16 @@ import java.util.stream.Collectors;
 final class TileMap {
     private static final Tile CONTINENTAL_US = new Tile(0, -0.55, 0.55, -0.3, 0.3);
 
+    /** Like control, a map of zones has no longer side on a cube face, and cuts off empty ends that exceed twice the margin. */
+    private static final double MAX_ZONE_SIDE = 0.6;
+
+    private static final double TRIM_MARGIN = 0.06;
+
     private final List<Tile> tiles = new ArrayList<>();
+    private final double maxSide;
     private final KdTree tree;
 
-    /** There are more than {@code tileCount} tiles only if the sample is on more faces than that. */
-    TileMap(List<FacePoint> sample, int tileCount) {
+    private TileMap(List<FacePoint> sample, int tileCount, double maxSideOnFaces) {
         if (tileCount < 1 || tileCount > sample.size()) {
             throw new IllegalArgumentException("the number of partitions or zones is %d, but must be in [1, %d]"
                     .formatted(tileCount, sample.size()));
@@ -39,12 +46,23 @@ final class TileMap {
             tileCounts[fullestFace]++;
         }
         boolean isInUs = sample.stream().allMatch(CONTINENTAL_US::contains);
+        maxSide = isInUs ? Double.POSITIVE_INFINITY : maxSideOnFaces;
         tree = KdTree.create(face -> {
             List<FacePoint> faceSample = faceSamples.get(face.face());
             return faceSample == null
                     ? new KdTree.Leaf(face, List.of(0))
                     : divideTile(isInUs ? CONTINENTAL_US : face, faceSample, tileCounts[face.face()]);
         });
+    }
+
+    /** There are more than {@code regionCount} tiles only if the sample is on more faces than that. */
+    static TileMap createRegions(List<FacePoint> sample, int regionCount) {
+        return new TileMap(sample, regionCount, Double.POSITIVE_INFINITY);
+    }
+
+    /** The same, but on cube faces it divides the tiles that are too wide for a zone, and covers only the parts with samples. */
+    static TileMap createZones(List<FacePoint> sample, int zoneCount) {
+        return new TileMap(sample, zoneCount, MAX_ZONE_SIDE);
     }
 
     List<Tile> getTiles() {
@@ -62,10 +80,9 @@ final class TileMap {
 
     private KdTree.Node divideTile(Tile tile, List<FacePoint> sample, int leafCount) {
         if (leafCount == 1) {
-            tiles.add(tile);
-            return new KdTree.Leaf(tile, List.of(tiles.size() - 1));
+            return limitSide(tile, sample);
         }
-        Axis axis = tile.maxU() - tile.minU() > tile.maxV() - tile.minV() ? Axis.AXIS_U : Axis.AXIS_V;
+        Axis axis = selectLongerAxis(tile);
         List<FacePoint> sorted = sample.stream()
                 .sorted(Comparator.comparingDouble(point -> KdTree.Divider.getCoordinate(axis, point)))
                 .toList();
@@ -76,5 +93,36 @@ final class TileMap {
                         tile,
                         low -> divideTile(low, sorted.subList(0, boundary), lowCount),
                         high -> divideTile(high, sorted.subList(boundary, sorted.size()), leafCount - lowCount));
+    }
+
+    private KdTree.Node limitSide(Tile tile, List<FacePoint> sample) {
+        if (sample.isEmpty()) {
+            return new KdTree.Leaf(tile, List.of(0));
+        }
+        Axis axis = selectLongerAxis(tile);
+        double min = axis == Axis.AXIS_U ? tile.minU() : tile.minV();
+        double max = axis == Axis.AXIS_U ? tile.maxU() : tile.maxV();
+        if (max - min <= maxSide) {
+            tiles.add(tile);
+            return new KdTree.Leaf(tile, List.of(tiles.size() - 1));
+        }
+        DoubleSummaryStatistics extent = sample.stream()
+                .mapToDouble(point -> KdTree.Divider.getCoordinate(axis, point))
+                .summaryStatistics();
+        double lowGap = extent.getMin() - min;
+        double highGap = max - extent.getMax();
+        double boundary = Math.max(lowGap, highGap) <= 2 * TRIM_MARGIN
+                ? (min + max) / 2
+                : lowGap > highGap ? extent.getMin() - TRIM_MARGIN : extent.getMax() + TRIM_MARGIN;
+        Predicate<FacePoint> isLow = point -> KdTree.Divider.getCoordinate(axis, point) < boundary;
+        return new KdTree.Divider(axis, boundary)
+                .splitTile(
+                        tile,
+                        low -> limitSide(low, sample.stream().filter(isLow).toList()),
+                        high -> limitSide(high, sample.stream().filter(isLow.negate()).toList()));
+    }
+
+    private static Axis selectLongerAxis(Tile tile) {
+        return tile.maxU() - tile.minU() > tile.maxV() - tile.minV() ? Axis.AXIS_U : Axis.AXIS_V;
     }
 }
