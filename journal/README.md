@@ -35,6 +35,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [One certificate per truck](certificates.md)
 - [Certificates for any fleet](partial-certificates.md)
 - [Certificates on roads and across continents](roads.md)
+- [First builds without pickups](first-builds.md)
 - [Events by their exposed sectors, and what a small move still costs](exposed-events.md)
 - [Kept products](kept-products.md)
 - [Pickup moves](pickup-moves.md)

@@ -119,7 +119,8 @@ final class TileMap {
                 .splitTile(
                         tile,
                         low -> limitSide(low, sample.stream().filter(isLow).toList()),
-                        high -> limitSide(high, sample.stream().filter(isLow.negate()).toList()));
+                        high -> limitSide(
+                                high, sample.stream().filter(isLow.negate()).toList()));
     }
 
     private static Axis selectLongerAxis(Tile tile) {

@@ -48,6 +48,10 @@ public final class EvaluatorSimulation {
     }
 
     private EvaluatorSimulation(long seed, boolean isDense, boolean keepsProducts) {
+        this(seed, isDense, keepsProducts, WorkLimits.DEFAULT.minExpectedPickupCount());
+    }
+
+    private EvaluatorSimulation(long seed, boolean isDense, boolean keepsProducts, int minExpectedPickupCount) {
         this.keepsProducts = keepsProducts;
         this.isDense = isDense;
         random = new SplittableRandom(seed).split();
@@ -68,7 +72,8 @@ public final class EvaluatorSimulation {
                         6_000,
                         isDense ? pick(4, 40, 640) : 16,
                         keepsProducts ? pick(0, 0, 1, 2) : WorkLimits.PROHIBITIVE_COST,
-                        keepsProducts ? pick(20_000, Integer.MAX_VALUE, Integer.MAX_VALUE) : 0);
+                        keepsProducts ? pick(20_000, Integer.MAX_VALUE, Integer.MAX_VALUE) : 0,
+                        minExpectedPickupCount);
         // The reverse order shows a task that depends on an earlier one, and the workers show a state that is not
         // merged.
         Parallelism parallelism = (taskCount, workerLimit, task) -> {
@@ -83,6 +88,7 @@ public final class EvaluatorSimulation {
     /** Runs all kinds of seeds from the first argument to before the second, on all cores. */
     public static void main(String[] arguments) {
         System.out.println(runSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
+        System.out.println(runSampledSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
         System.out.println(runKeptSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
         System.out.println(runDenseSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
         System.out.println(runRelocationSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
@@ -92,6 +98,11 @@ public final class EvaluatorSimulation {
     /** Runs each seed in [firstSeed, endSeed), and returns the number of verified answers. An AssertionError names a seed. */
     public static long runSeeds(long firstSeed, long endSeed) {
         return runSeeds(firstSeed, endSeed, seed -> new EvaluatorSimulation(seed, false).run());
+    }
+
+    /** The same in zones that expect few pickups, so that most new and closed trucks search only a sample of their rivals. */
+    public static long runSampledSeeds(long firstSeed, long endSeed) {
+        return runSeeds(firstSeed, endSeed, seed -> new EvaluatorSimulation(seed, false, seed % 4 == 0, 0).run());
     }
 
     /**

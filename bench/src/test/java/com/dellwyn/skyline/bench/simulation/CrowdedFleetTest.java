@@ -114,6 +114,23 @@ class CrowdedFleetTest {
         assertThat(evaluator.countEvents()).isBetween(1L, 24L * batchCount * batchSize);
     }
 
+    /** With a complete list for each truck, the first updates would cause 72 events each. */
+    @Test
+    void aZoneThatLoadsWithoutQueriesListsOnlyWitnessesForWeakTrucks() {
+        IntStream.range(0, TRUCK_COUNT).forEach(this::putInCity);
+        verifyBatch();
+        for (int index = 0; index < 6; index++) {
+            Fix pickup = drawFix(LAT, LON, 0.1);
+            openQuery(pickup.getLat(), pickup.getLon(), index % 2 == 0 ? 1e-6 : 0.3);
+        }
+
+        int batchSize = 100;
+        random.ints(batchSize, 0, TRUCK_COUNT).forEach(this::putInCity);
+        verifyBatch();
+
+        assertThat(evaluator.countEvents()).isBetween(1L, 24L * batchSize);
+    }
+
     /** Each arrival is a new rival of each earlier truck. */
     @Test
     void anArrivalOfManyStrongTrucksIsNotAppliedAsEvents() {
@@ -184,6 +201,11 @@ class CrowdedFleetTest {
                 drawFix(lat, LON + lonOffset, 1e-4),
                 drawFix(lat, LON + lonOffset + 0.005, 1e-4),
                 drawFix(lat, LON + lonOffset + 0.01, 1e-4));
+    }
+
+    private void putInCity(int slot) {
+        Fix fix = drawFix(LAT, LON, 0.1);
+        putTruck(slot, drawCriteria(slot), fix, drawFix(fix.getLat(), fix.getLon(), 0.002));
     }
 
     private void parkTruck(int slot) {

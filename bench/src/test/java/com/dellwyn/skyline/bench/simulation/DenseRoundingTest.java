@@ -27,7 +27,7 @@ public final class DenseRoundingTest {
     private static final int TRUCK_COUNT = 12;
     private static final int SPREAD_E7 = 20;
     /** Delegates a truck at its first exact product, and lists only rivals within 100 m. */
-    private static final WorkLimits LIMITS = new WorkLimits(16, 256, 16, 64, 48, 0, 0, 6_000, 12, 12, 1 << 20);
+    private static final WorkLimits LIMITS = new WorkLimits(16, 256, 16, 64, 48, 0, 0, 6_000, 12, 12, 1 << 20, 500);
 
     @Test
     void answersAreExact() {

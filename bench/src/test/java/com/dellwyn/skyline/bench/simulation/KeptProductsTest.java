@@ -30,7 +30,7 @@ public final class KeptProductsTest {
 
     /** Makes every certificate with an overlapping rival partial, keeps all products, and splits and delegates nothing. */
     private static final WorkLimits LIMITS =
-            new WorkLimits(0, 256, 2, 64, 1_000, Integer.MAX_VALUE, 192, 40_000, 640, 0, Integer.MAX_VALUE);
+            new WorkLimits(0, 256, 2, 64, 1_000, Integer.MAX_VALUE, 192, 40_000, 640, 0, Integer.MAX_VALUE, 500);
 
     private final ZoneEvaluator evaluator =
             new ZoneEvaluator(new Tile(0, -0.5, 0.5, -0.5, 0.5), Parallelism.NONE, LIMITS);

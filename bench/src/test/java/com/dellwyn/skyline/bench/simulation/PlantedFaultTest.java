@@ -165,6 +165,15 @@ class PlantedFaultTest {
         assertFaultIsFound(EvaluatorSimulation.class, "runKeptSeeds", fault, className, correctCode, faultyCode);
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = ';', textBlock = """
+        sample taken for all rivals ; certificate/CertificateBuilder ; if (!result.isClosed()) { ; if (!result.isClosed() && isCrowded) {
+        """)
+    void sampledSimulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
+            throws Exception {
+        assertFaultIsFound(EvaluatorSimulation.class, "runSampledSeeds", fault, className, correctCode, faultyCode);
+    }
+
     private void assertFaultIsFound(
             Class<?> simulation,
             String methodName,

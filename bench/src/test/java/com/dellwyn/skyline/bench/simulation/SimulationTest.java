@@ -16,6 +16,11 @@ class SimulationTest {
     }
 
     @Test
+    void everyAnswerOfAZoneThatExpectedFewPickupsIsExact() {
+        assertThat(EvaluatorSimulation.runSampledSeeds(0, DENSE_SEED_COUNT)).isGreaterThan(10_000);
+    }
+
+    @Test
     void everyAnswerWithDenseTrucksIsExact() {
         assertThat(EvaluatorSimulation.runDenseSeeds(0, DENSE_SEED_COUNT)).isGreaterThan(50_000);
     }

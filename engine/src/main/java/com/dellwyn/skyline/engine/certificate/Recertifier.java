@@ -84,7 +84,7 @@ final class Recertifier {
         this.certificates = certificates;
         trucks = index.getTrucks();
         cornerDiscs = new CornerDiscs(scope.area());
-        builder = new CertificateBuilder(scope, index);
+        builder = new CertificateBuilder(scope, index, fleet.pickupEstimator);
     }
 
     void flush(EventQueue closedQueue, EventQueue openQueue) {

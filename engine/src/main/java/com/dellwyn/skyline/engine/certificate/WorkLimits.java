@@ -14,6 +14,7 @@ package com.dellwyn.skyline.engine.certificate;
  * @param maxDenseRivalCount a delegated truck with more rivals near it lists only a sample of them
  * @param keptBlockCost a truck keeps its products if that saves it more than this many factors for 16 pickups; at most {@link #PROHIBITIVE_COST}
  * @param maxKeptBytes but only while the zone's kept products take less memory than this
+ * @param minExpectedPickupCount a zone without queries builds its certificates for at least this many pickups
  */
 public record WorkLimits(
         int maxOverlapCount,
@@ -26,10 +27,12 @@ public record WorkLimits(
         int minOverlapFixCount,
         int maxDenseRivalCount,
         int keptBlockCost,
-        int maxKeptBytes) {
+        int maxKeptBytes,
+        int minExpectedPickupCount) {
     public static final int PROHIBITIVE_COST = 1 << 20;
 
-    public static final WorkLimits DEFAULT = new WorkLimits(8, 256, 2, 64, 48, 200_000, 192, 40_000, 640, 7, 256 << 20);
+    public static final WorkLimits DEFAULT =
+            new WorkLimits(8, 256, 2, 64, 48, 200_000, 192, 40_000, 640, 7, 256 << 20, 500);
 
     public WorkLimits withMinOverlapFixCount(int count) {
         return new WorkLimits(
@@ -43,6 +46,7 @@ public record WorkLimits(
                 count,
                 maxDenseRivalCount,
                 keptBlockCost,
-                maxKeptBytes);
+                maxKeptBytes,
+                minExpectedPickupCount);
     }
 }
