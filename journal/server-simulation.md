@@ -140,3 +140,4 @@ CI runs only the first few seeds. A seed names a run only for one commit.
 | 43e4f94 | replication, with assertions on | 100,001 to 200,000 | All passed, in about 7 minutes on 8 vCPUs of an AMD EPYC VM. |
 | b7faa94 | cluster, random faults | 30,000,001 to 30,002,500 | All passed. |
 | b7faa94 | cluster, single events | 30,007,501 to 30,012,000 | All passed. An earlier commit had [a rare miss](cluster-recovery.md#open) of the bound after a link loss. |
+| 41257cbb | replication; cluster with random faults, with windows, and with single events | 70,001 to 70,150 of each | All passed. |

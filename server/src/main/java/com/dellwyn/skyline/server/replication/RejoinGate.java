@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * A fenced replica takes no part in Raft. Afterwards it behaves as if it had voted in the highest reported term and
  * held every entry that may be committed. Any vote that it forgot is known to the candidate, and any entry that it
- * helped to commit is on another voter, so both are within those floors. docs/dev/replication.md has the argument.
+ * helped to commit is on another voter, so both are within those floors. docs/dev/rejoin.md has the argument.
  */
 public final class RejoinGate {
     public enum Phase {

@@ -247,7 +247,7 @@ final class Coordinators {
     }
 
     /** Returns whether {@code nodeId} has the resources for an evaluator of {@code cores} that it need not take. */
-    boolean hasRoom(int nodeId, double cores) {
+    boolean canFitEvaluator(int nodeId, double cores) {
         double totalCores = committedCores.getOrDefault(nodeId, 0.0) + cores;
         return hasMemoryForMoves(nodeId)
                 && !overloads.isInBackoff(nodeId)

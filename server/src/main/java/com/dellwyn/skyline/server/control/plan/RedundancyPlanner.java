@@ -91,7 +91,10 @@ final class RedundancyPlanner {
                     && (shard.isFixed() || isEditable.test(shard.getTile()))
                     && (!shard.isWarm() || coordinators.isSteady())) {
                 // Waiting for the best node's turn is cheaper than moving the evaluator to it later.
-                table.selectNode(shard, shard.evaluatorIds(), nodeId -> coordinators.hasRoom(nodeId, shard.cores()))
+                table.selectNode(
+                                shard,
+                                shard.evaluatorIds(),
+                                nodeId -> coordinators.canFitEvaluator(nodeId, shard.cores()))
                         .filter(nodeId -> !shard.isWarm() || coordinators.mayStartLoading(nodeId))
                         .ifPresent(nodeId -> table.startEvaluator(shard, nodeId));
             }
@@ -118,7 +121,7 @@ final class RedundancyPlanner {
                                             < MAX_UNEVEN_FIRST_SHARE * firstLoad
                                     && activity.canServe(shard.zone(), secondId)
                                     && coordinators.mayRebalance(secondId)
-                                    && coordinators.hasRoom(secondId, 0)
+                                    && coordinators.canFitEvaluator(secondId, 0)
                                     && promotedIds.add(secondId)))) {
                 Collections.reverse(shard.evaluatorIds());
                 firstWeights.merge(firstId, -shard.weight(), Double::sum);

@@ -46,7 +46,7 @@ final class ZoneBalancer {
             newShards.forEach(shard -> table.selectNode(
                             shard,
                             shard.evaluatorIds(),
-                            nodeId -> coordinators.hasRoom(nodeId, shard.cores())
+                            nodeId -> coordinators.canFitEvaluator(nodeId, shard.cores())
                                     && (!shard.isWarm()
                                             || (coordinators.isSteady() && coordinators.canLoadZone(nodeId))))
                     .ifPresent(nodeId -> table.startEvaluator(shard, nodeId)));
@@ -73,7 +73,7 @@ final class ZoneBalancer {
                 }
                 Optional<Integer> targetId = isRequired
                         ? selectRequiredNode(shard)
-                        : table.selectNode(shard, keptIds, id -> coordinators.hasRoom(id, shard.cores()));
+                        : table.selectNode(shard, keptIds, id -> coordinators.canFitEvaluator(id, shard.cores()));
                 if (targetId.isPresent()) {
                     table.moveEvaluator(shard, nodeId, targetId.get());
                 } else if (!shard.isWarm() || activity.canServe(shard.zone(), keptIds.getFirst())) {
@@ -125,7 +125,7 @@ final class ZoneBalancer {
         return table.selectNode(
                         shard,
                         keptIds,
-                        nodeId -> coordinators.hasRoom(nodeId, shard.cores())
+                        nodeId -> coordinators.canFitEvaluator(nodeId, shard.cores())
                                 && coordinators.mayStartLoading(nodeId)
                                 && !coordinators.getHost(nodeId).equals(coordinators.getHost(sourceId)))
                 .filter(nodeId ->
@@ -157,7 +157,8 @@ final class ZoneBalancer {
 
     private Optional<Integer> selectRequiredNode(Shard shard) {
         IntPredicate canLoad = nodeId -> !shard.isWarm() || coordinators.canLoadZone(nodeId);
-        return table.selectNode(shard, List.of(), canLoad.and(nodeId -> coordinators.hasRoom(nodeId, shard.cores())))
+        return table.selectNode(
+                        shard, List.of(), canLoad.and(nodeId -> coordinators.canFitEvaluator(nodeId, shard.cores())))
                 .or(() -> table.selectNode(shard, List.of(), canLoad))
                 .or(() -> table.selectNode(shard, List.of(), coordinators::hasMemoryForSuccessors))
                 .or(() -> table.selectNode(shard, List.of(), _ -> true));
@@ -165,7 +166,9 @@ final class ZoneBalancer {
 
     private Optional<Move> findMove(Shard shard, int sourceId) {
         return table.selectNode(
-                        shard, shard.listOtherIds(sourceId), nodeId -> coordinators.hasRoom(nodeId, shard.cores()))
+                        shard,
+                        shard.listOtherIds(sourceId),
+                        nodeId -> coordinators.canFitEvaluator(nodeId, shard.cores()))
                 .filter(nodeId -> mayMove(shard, sourceId) && (!shard.isWarm() || coordinators.mayRebalance(nodeId)))
                 .map(targetId -> new Move(shard, sourceId, targetId));
     }

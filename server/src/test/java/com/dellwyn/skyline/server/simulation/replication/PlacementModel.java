@@ -91,7 +91,7 @@ final class PlacementModel {
         savedVersions.put(nodeId, version);
     }
 
-    /** A sole voter relies on another seed for the view with which its group grows (docs/dev/replication.md). */
+    /** A sole voter relies on another seed for the view with which its group grows (docs/dev/rejoin.md). */
     boolean mayChangeMembers(int groupId) {
         return soleVoterIds.get(groupId).isEmpty()
                 || SEED_NODE_IDS.stream()
