@@ -2,6 +2,7 @@ package com.dellwyn.skyline.client;
 
 import io.grpc.Status;
 import java.net.URI;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -11,6 +12,9 @@ import java.util.function.Consumer;
 /** One gateway's calls in progress and its signs of life. Thread-safe. */
 final class Gateway {
     private static final long RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** A node that returns from a pause reports that it is ready before it has worked off its backlog. */
+    static final long MIN_READY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     final URI url;
 
@@ -35,6 +39,11 @@ final class Gateway {
     /** Confined to the monitor's thread. */
     private long takenResponseNanos = lastResponseNanos;
 
+    private volatile boolean isRecovering;
+
+    /** The time of the first of the latest series of probes that found it ready. Guarded by this. */
+    private OptionalLong readySinceNanos = OptionalLong.empty();
+
     Gateway(URI url) {
         this.url = url;
     }
@@ -54,6 +63,23 @@ final class Gateway {
 
     boolean isUsable() {
         return !isSilent && !isSlow && !isCutOff;
+    }
+
+    /** Returns whether it has been unavailable, and has not been ready for {@link #MIN_READY_NANOS} since. */
+    boolean isRecovering() {
+        return isRecovering;
+    }
+
+    synchronized void startRecovery() {
+        isRecovering = true;
+        readySinceNanos = OptionalLong.empty();
+    }
+
+    synchronized void recordReadiness(boolean isReady, long nowNanos) {
+        readySinceNanos = isReady ? OptionalLong.of(readySinceNanos.orElse(nowNanos)) : OptionalLong.empty();
+        if (nowNanos - readySinceNanos.orElse(nowNanos) >= MIN_READY_NANOS) {
+            isRecovering = false;
+        }
     }
 
     void cancelCalls() {

@@ -23,6 +23,8 @@ final class GatewayMonitor implements Runnable {
     private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(1);
 
+    private static final int RECOVERY_PROBE_INTERVAL_TICKS = 10;
+
     private final List<Gateway> gateways;
     private final EventLoops eventLoops;
     private final Function<Gateway, ManagedChannel> channelFactory;
@@ -39,6 +41,8 @@ final class GatewayMonitor implements Runnable {
 
     /** Confined to the monitor's thread. */
     private final Map<Gateway, Thread> cutOffChecks = new HashMap<>();
+
+    private long tickCount;
 
     GatewayMonitor(
             List<Gateway> gateways,
@@ -79,6 +83,9 @@ final class GatewayMonitor implements Runnable {
         slownessDetector.advanceTick(isInUse, responses::get, detector.getProbeTimeoutTicks()).stream()
                 .filter(index -> !detector.isSilent(index))
                 .forEach(index -> startProbe(gateways.get(index)));
+        if (++tickCount % RECOVERY_PROBE_INTERVAL_TICKS == 0) {
+            gateways.stream().filter(Gateway::isRecovering).forEach(this::startProbe);
+        }
         for (int index = 0; index < gateways.size(); index++) {
             Gateway gateway = gateways.get(index);
             boolean wasSilent = gateway.isSilent;
@@ -118,8 +125,9 @@ final class GatewayMonitor implements Runnable {
     }
 
     private void sendProbe(Gateway gateway, ManagedChannel channel) {
+        boolean isReady = false;
         try {
-            var unused = HealthCheck.isServing(channel, CallOptions.DEFAULT.withDeadlineAfter(maxTimeout));
+            isReady = HealthCheck.isServing(channel, CallOptions.DEFAULT.withDeadlineAfter(maxTimeout));
             gateway.recordResponse();
         } catch (StatusRuntimeException e) {
             if (RetryPolicy.isRetryable(e.getStatus().getCode().name())) {
@@ -127,9 +135,12 @@ final class GatewayMonitor implements Runnable {
                 probeChannels.remove(gateway);
                 channel.shutdownNow();
             } else {
+                // It has no health service.
+                isReady = true;
                 gateway.recordResponse();
             }
         } finally {
+            gateway.recordReadiness(isReady, System.nanoTime());
             probedGateways.remove(gateway);
         }
     }

@@ -24,6 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Selects gateways in rotation, skips those that are silent, slow or cut off or failed recently, and opens channels to them. */
@@ -78,18 +79,23 @@ final class GatewayPool implements AutoCloseable {
 
     /**
      * Skips a gateway with more pending requests than the mean, so a slow one gets requests only as fast as it answers them.
-     * Selecting the minimum instead would send all requests to a gateway that fails them at once.
+     * Selecting the minimum instead would send all requests to a gateway that fails them at once. A recovering gateway is skipped
+     * too, because it would answer late.
      */
     synchronized Gateway selectForRequest() {
         long nowNanos = System.nanoTime();
+        boolean skipsRecovering =
+                gateways.stream().anyMatch(gateway -> isPreferred(gateway, nowNanos) && !gateway.isRecovering());
+        Predicate<Gateway> isEligible = gateway -> !(skipsRecovering && gateway.isRecovering());
         double meanRequestCount = gateways.stream()
-                .filter(gateway -> isPreferred(gateway, nowNanos))
+                .filter(gateway -> isPreferred(gateway, nowNanos) && isEligible.test(gateway))
                 .mapToInt(gateway -> gateway.pendingRequestCount.get())
                 .average()
                 .orElse(Double.POSITIVE_INFINITY);
         for (int count = 0; count < gateways.size(); count++) {
             requestIndex = findNextIndex(requestIndex);
-            if (gateways.get(requestIndex).pendingRequestCount.get() <= meanRequestCount) {
+            Gateway gateway = gateways.get(requestIndex);
+            if (isEligible.test(gateway) && gateway.pendingRequestCount.get() <= meanRequestCount) {
                 break;
             }
         }
@@ -122,6 +128,9 @@ final class GatewayPool implements AutoCloseable {
 
     synchronized void recordFailure(Gateway gateway, Status status) {
         gateway.needsCutOffCheck = true;
+        if (status.getCode() == Status.Code.UNAVAILABLE) {
+            gateway.startRecovery();
+        }
         boolean timedOut = status.getCode() == Status.Code.DEADLINE_EXCEEDED;
         exclusionEndsNanos.put(gateway, System.nanoTime() + (timedOut ? TIMEOUT_EXCLUSION_NANOS : EXCLUSION_NANOS));
         resetConnectBackoff(gateway);

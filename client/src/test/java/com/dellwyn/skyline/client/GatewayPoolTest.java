@@ -3,11 +3,13 @@ package com.dellwyn.skyline.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
+import java.net.URI;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class GatewayPoolTest {
     @Test
@@ -59,6 +61,55 @@ class GatewayPoolTest {
 
             pool.recordFailure(pool.selectForRequest(), Status.DEADLINE_EXCEEDED);
             assertThat(pool.isBypassed(failed)).isFalse();
+        }
+    }
+
+    @Test
+    void requestsSkipARecoveringGatewayUnlessAllAreRecovering() {
+        try (var first = new FakeGateway();
+                var second = new FakeGateway();
+                var pool = createPool(first, second)) {
+            first.healthHandler = () -> HealthCheck.NOT_SERVING;
+            second.healthHandler = first.healthHandler;
+            Gateway recovering = pool.selectForRequest();
+            recovering.startRecovery();
+            assertThat(Stream.generate(pool::selectForRequest).limit(4)).doesNotContain(recovering);
+
+            pool.selectForRequest().startRecovery();
+
+            assertThat(Stream.generate(pool::selectForRequest).limit(2)).contains(recovering);
+        }
+    }
+
+    @Test
+    void recoveryEndsOnlyAfterAnUnbrokenSeriesOfReadyProbes() {
+        var gateway = new Gateway(URI.create("http://127.0.0.1:1"));
+        gateway.startRecovery();
+        gateway.recordReadiness(true, 0);
+        gateway.recordReadiness(false, 1);
+        gateway.recordReadiness(true, 2);
+        gateway.recordReadiness(true, Gateway.MIN_READY_NANOS + 1);
+        assertThat(gateway.isRecovering()).isTrue();
+
+        gateway.recordReadiness(true, Gateway.MIN_READY_NANOS + 2);
+
+        assertThat(gateway.isRecovering()).isFalse();
+    }
+
+    @Test
+    @Timeout(120)
+    void unavailableGatewayGetsRequestsAgainOnceItIsReady() throws InterruptedException {
+        try (var first = new FakeGateway();
+                var second = new FakeGateway();
+                var pool = createPool(first, second)) {
+            Gateway failed = pool.selectForRequest();
+            pool.recordFailure(failed, Status.UNAVAILABLE);
+
+            while (pool.selectForRequest() != failed) {
+                Thread.sleep(SilenceDetector.TICK_MS);
+            }
+
+            assertThat(failed.isRecovering()).isFalse();
         }
     }
 
