@@ -195,6 +195,9 @@ final class PartitionLinks {
                 link.probeProgress(runtime.getMonotonicNs());
             }
         }
+        if (channels.getPeerHealth().hasOutageJustEnded()) {
+            comparison.forgetLocalLag();
+        }
         comparison.recordRound(closedEpochs, epochsPerTick);
         boolean hasReturned = false;
         for (Source source : sources) {

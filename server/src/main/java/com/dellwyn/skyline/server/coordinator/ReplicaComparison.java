@@ -53,6 +53,14 @@ final class ReplicaComparison {
         failureCount = settledRoundCount == FAILURE_MEMORY_ROUNDS ? 0 : failureCount;
     }
 
+    /**
+     * Call it before each round in which this node may be catching up after an outage. Another source would cost a healthy node a
+     * snapshot for every zone, which delays its cuts. A local replica that had failed before remains so.
+     */
+    void forgetLocalLag() {
+        roundCounts.computeIfPresent(localNodeId, (_, count) -> count < 0 && !hasFailed(localNodeId) ? 0 : count);
+    }
+
     /** {@code closedEpochs} has an entry for each replica that has an open link, which is 0 if its epoch is unknown. */
     void recordRound(Map<Integer, Long> closedEpochs, long epochsPerTick) {
         settledRoundCount = 0;

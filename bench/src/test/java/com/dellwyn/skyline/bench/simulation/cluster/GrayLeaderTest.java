@@ -43,6 +43,23 @@ final class GrayLeaderTest {
     }
 
     @Test
+    void zonesOfAReturningNodeWaitForItsOwnReplicas() {
+        double changeCount = sumCounters("skyline.candidate.source.changes");
+        SimulatedProcess process = cluster.getNode(1).process;
+        process.setPaused(true);
+        simulation.runFor(Duration.ofSeconds(4));
+
+        // With a real fleet, the replicas take seconds to catch up.
+        cluster.machines.getFirst().getDisk().setExtraSyncTime(Duration.ofSeconds(1));
+        process.setPaused(false);
+        simulation.runFor(Duration.ofSeconds(2));
+        cluster.machines.getFirst().getDisk().setExtraSyncTime(Duration.ZERO);
+        simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(sumCounters("skyline.candidate.source.changes")).isEqualTo(changeCount);
+    }
+
+    @Test
     void nodeThatReachesBothEndsOfACutLinkLeadsAllGroups() {
         cluster.network.blockLink(1, 2);
         cluster.network.blockLink(2, 1);
