@@ -67,7 +67,6 @@ public final class Leaders {
         long firstReportNanos;
         long lastReportNanos;
         long lastClaimNanos;
-        long claimRoundTripNanos;
     }
 
     private record Poll(long startNanos, Map<Integer, Integer> followedNodeIds) {}
@@ -230,7 +229,6 @@ public final class Leaders {
      */
     private <T> Optional<T> attemptCall(
             int partition, int nodeId, Duration timeout, Function<PartitionsBlockingStub, T> call) {
-        long startNanos = runtime.getMonotonicNs();
         CompletableFuture<T> attempt = CompletableFuture.supplyAsync(
                 () -> call.apply(peers.createBlockingStub(nodeId, Lane.REQUESTS, timeout)),
                 runtime::startVirtualThread);
@@ -238,7 +236,7 @@ public final class Leaders {
             try {
                 return Optional.of(runtime.awaitResult(attempt, wait));
             } catch (TimeoutException exception) {
-                if (isSilent(partition, startNanos)) {
+                if (isUnreachable(partition)) {
                     reportFailure(partition, nodeId);
                     break;
                 }
@@ -255,19 +253,6 @@ public final class Leaders {
             }
         }
         return Optional.empty();
-    }
-
-    /**
-     * Returns whether no poll has confirmed the leader for {@link #ATTEMPT_TIMEOUT} of a call since {@code startNanos},
-     * plus the round trip of its last claim.
-     */
-    private synchronized boolean isSilent(int partition, long startNanos) {
-        Leadership leadership = getLeadership(partition);
-        long nowNanos = runtime.getMonotonicNs();
-        return nowNanos - startNanos > ATTEMPT_TIMEOUT.toNanos()
-                && leadership.isSuspected
-                && nowNanos - leadership.firstReportNanos
-                        > ATTEMPT_TIMEOUT.minus(SLOW_CALL).toNanos() + leadership.claimRoundTripNanos;
     }
 
     private synchronized void onPollEnded(int nodeId, long startNanos, Optional<Leaderships> claims) {
@@ -290,7 +275,6 @@ public final class Leaders {
                 leadership.term = term;
                 leadership.isSuspected = false;
                 leadership.lastClaimNanos = nowNanos;
-                leadership.claimRoundTripNanos = nowNanos - startNanos;
             }
         });
     }
