@@ -135,6 +135,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
                 .keepAliveTimeout(4, TimeUnit.SECONDS)
                 .idleTimeout(1, TimeUnit.MINUTES)
                 .intercept(PeerVerifier.createHeaderWriter(identity, key.nodeId()))
+                .intercept(new IdleRaceInterceptor())
                 .build();
         return new PeerConnection(channel);
     }
