@@ -49,7 +49,7 @@ The plan had estimated that explicit founding, restores and recovery would remov
 | Repeated runs of four or more lines | 16 pairs with equal text. Those that I read are constructors, delegating methods, and the builders of MicroRaft's message types. I merged none. |
 | The names of standbys, the zone log, the heap reserve and forced recovery | One class name, and some comments and messages |
 
-Four of the constructors are deleted. The other members let a test observe state or omit an argument, and deleting them would only move their lines into the tests.
+Four of the constructors are deleted, and so is the engine benchmark's `--warm-followers`, a prototype that streaming from every replica has replaced. The other members let a test observe state or omit an argument, and deleting them would only move their lines into the tests.
 
 Three things that look like dead code stay:
 

@@ -135,11 +135,6 @@ public final class EngineBenchmark {
             description = "After each interval, the number of partitions that change leader.")
     int leaderChangeCount;
 
-    @Option(
-            names = "--warm-followers",
-            description = "The next leaders of --leader-changes keep their certificates during each interval.")
-    boolean hasWarmFollowers;
-
     @Mixin
     QueryShape shape = new QueryShape();
 
@@ -258,7 +253,6 @@ public final class EngineBenchmark {
     private void runSteady(Workload workload) {
         SteadyRun run = new SteadyRun(workload, createSettings(), shape);
         for (int seconds : intervalSeconds) {
-            run.startWarmFollowers(hasWarmFollowers ? leaderChangeCount : 0);
             printResult(run.runTicks(seconds * 1000 / zoneTickMs));
             if (leaderChangeCount > 0) {
                 printResult(run.replaceLeaders(leaderChangeCount));

@@ -31,13 +31,10 @@ import org.jspecify.annotations.Nullable;
  * tick. The subscription of a stream is the index of its zone, and the sequence of an entry is its virtual time in ms.
  */
 final class EngineCluster implements Upstream {
-    /** It gets no inventory, so its source keeps certificates and no stream. */
-    private static final int FOLLOWER_SUBSCRIPTION = -1;
 
     private final TileMap zoneMap;
     private final List<Tile> tiles;
     private final List<CandidateSource<Integer>> sources = new ArrayList<>();
-    private final List<CandidateSource<Integer>> followers = new ArrayList<>();
     private final List<Zone> zones = new ArrayList<>();
     private final List<SpanTimer> spanTimers = new ArrayList<>();
     private final List<Queue<CandidateBatch>> pendingBatches = new ArrayList<>();
@@ -90,17 +87,15 @@ final class EngineCluster implements Upstream {
     void replaceLeaders(PartitionedFleet fleet, int count, CpuTimer partitionTimer, CpuTimer zoneTimer) {
         term++;
         for (int partition = 0; partition < count; partition++) {
-            var source = partition < followers.size() ? followers.get(partition) : createSource(fleet, partition, term);
+            var source = createSource(fleet, partition, term);
             IntStream.range(0, zones.size())
                     .forEach(zone -> source.subscribe(zone, tiles.get(zone), "", () -> filters[zone]));
-            source.unsubscribe(FOLLOWER_SUBSCRIPTION);
             if (partition < sources.size()) {
                 sources.set(partition, source);
             } else {
                 sources.add(source);
             }
         }
-        followers.clear();
         // The first round has the announcements, and the second the snapshots.
         for (int round = 0; round < 2 || !zones.stream().allMatch(Zone::isConsistent); round++) {
             partitionTimer.timeTasks(sources.size(), partition -> {
@@ -108,19 +103,6 @@ final class EngineCluster implements Upstream {
                 sources.get(partition).sealBatches();
             });
             tickZones(zoneTimer, zoneTimer);
-        }
-    }
-
-    /**
-     * Gives the first {@code count} partitions a follower that keeps its certificates, and leads after the next
-     * {@link #replaceLeaders}. The server has no such followers; see journal/takeover.md.
-     */
-    void startWarmFollowers(PartitionedFleet fleet, int count) {
-        for (int partition = 0; partition < count; partition++) {
-            CandidateSource<Integer> follower = createSource(fleet, partition, term + 1);
-            follower.subscribe(FOLLOWER_SUBSCRIPTION, tiles.getFirst(), "", () -> FilterSet.EMPTY);
-            follower.sealBatches();
-            followers.add(follower);
         }
     }
 
@@ -191,8 +173,6 @@ final class EngineCluster implements Upstream {
             }
             tickSource(sources.get(partition), sequence, entries.get(partition));
         });
-        timer.timeTasks(
-                followers.size(), partition -> tickSource(followers.get(partition), sequence, entries.get(partition)));
     }
 
     /**
@@ -292,9 +272,6 @@ final class EngineCluster implements Upstream {
                 long generation,
                 Map<Integer, Long> dependencies,
                 byte[] changes) {
-            if (zone == FOLLOWER_SUBSCRIPTION) {
-                return;
-            }
             snapshotByteCount.add(kind == CandidateBatch.Kind.SNAPSHOT ? changes.length : 0);
             pendingBatches
                     .get(zone)

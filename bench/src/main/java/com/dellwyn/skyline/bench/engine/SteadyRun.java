@@ -140,10 +140,6 @@ final class SteadyRun {
         queries.stream().limit(SAMPLED_QUERY_COUNT).forEach(sampledQueries::add);
     }
 
-    void startWarmFollowers(int count) {
-        cluster.startWarmFollowers(fleet, count);
-    }
-
     LeaderChangeResult replaceLeaders(int count) {
         long firstByteCount = cluster.countSnapshotBytes();
         CpuTimer leaderTimer = new CpuTimer();

@@ -43,9 +43,8 @@ final class EngineBenchmarkTest {
     }
 
     @Test
-    void warmFollowersLeadExactly() {
+    void answersAreExactAfterLeaderChanges() {
         SteadyRun run = new SteadyRun(WORKLOAD, new SteadyRun.Settings(4, 2, 3, 50, 100, 2_000));
-        run.startWarmFollowers(2);
         run.runTicks(10);
 
         run.replaceLeaders(2);
