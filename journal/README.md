@@ -36,6 +36,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Certificates for any fleet](partial-certificates.md)
 - [Certificates on roads and across continents](roads.md)
 - [First builds without pickups](first-builds.md)
+- [The steady cost of real fleets](steady-cost-of-real-fleets.md)
 - [Events by their exposed sectors, and what a small move still costs](exposed-events.md)
 - [Kept products](kept-products.md)
 - [Pickup moves](pickup-moves.md)

@@ -8,7 +8,7 @@
 | --- | --- |
 | Opening the queries, 41 s | 9.5 cores for 25 s built the first certificates, about 27 µs each. Control shed nearly all second evaluators before the load began. |
 | First 5 s | 2.4 cores built certificates again during events, against 0.4 later, and 0.35 compacted their store. |
-| Steady state, one evaluator | 11 to 12 cores in a flat profile. |
+| Steady state, one evaluator | 11 to 12 cores in [a flat profile](steady-cost-of-real-fleets.md). |
 
 A zone loads before it has queries. Without pickups to count, every truck that was not crowded got a complete list. On a road or in a city that is long, and nearly always useless: the first event at such a list
 replaced it with a partial one. The same followed each load of a second evaluator, of a split zone, or after a failure.
@@ -51,6 +51,30 @@ The first interval includes the compiler's warm-up, so it is given by its events
 
 **A limit alone cannot serve both.** Roads need one near 0.2%, where the moves of `anticorrelated` cost twice as much, because its members need searches. With a limit of 0, and a sample of all candidates,
 `world` had not finished in over twice its usual CPU time, and was stopped. The estimate lets a truck between those limits weigh its actual list, and samples only the trucks inside the zone.
+
+## What it costs elsewhere
+
+One simultaneous pair each, by the same method, as before → after. Each run verified its answers. The variants are of `anticorrelated`. `realtime` ran at scale 0.03 for 2 and 3 s, and `world` at 0.3 for 3 and 6 s.
+
+| workload | load and opening, CPU s | events per update at first | evaluation + moves afterwards, µs per update |
+| --- | --- | --- | --- |
+| `depot` | 11.5 → 7.4 | 14.0 → 7.3 | 52 + 8 → 48 + 9 |
+| `world` | 34.9 → 37.0 | 12.9 → 10.5 | 80 + 20 → 70 + **31** |
+| `hotspot` | 8.9 → 9.5 | 12.2 → 11.6 | 48 + 13 → 53 + 14 |
+| `hotspot --port-pickups 2000` | 9.2 → 10.0 | 12.2 → 11.6 | 60 + 24 → 64 + 26 |
+| `overlap` | 20.7 → 21.5 | 13.1 → 12.1 | 310 + 111 → 303 + 111 |
+| `resurface` | 7.2 → 7.8 | 11.5 → 11.1 | 46 + 10 → 46 + 10 |
+| `realtime` | 8.8 → 9.6 | 12.3 → 11.8 | 41 + 4 → 40 + 5 |
+| `surge` | 8.5 → 9.5 | 14.5 → 13.7 | 132 + 22 → 139 + 24 |
+| `carrier-repricing` | 9.2 → 10.2 | 9.9 → 9.7 | 40 + 15 → 43 + 17 |
+| `dominant-pickups` | 7.1 → 7.9 | 11.4 → 11.1 | 58 + 14 → 57 + 14 |
+| `far-fixes` | 8.9 → 9.5 | 12.3 → 11.9 | 55 + 14 → 57 + 15 |
+| `yard` | 8.8 → 9.5 | 11.9 → 11.5 | 59 + 15 → 58 + 14 |
+
+**Fleets of mostly strong trucks gain nothing, and load 4 to 20% slower.** Their later cost may have risen by a few percent. In `world` the moves got dearer by as much as the evaluation gained, probably because some trucks that it predicts to be partial are members.
+
+An estimate takes up to 4.2 µs in a microbenchmark, and 0.45 µs with a loop that the compiler vectorizes ([patch](first-builds/count-without-branches.patch)). In two simultaneous triples `anticorrelated` loaded in 8.0 and 8.4 s before the estimate,
+9.4 and 9.0 s with it, and 8.6 and 9.1 s with that loop. That shows no gain, and the patch was not run at the full load, so it is not applied.
 
 ## At the full load
 
