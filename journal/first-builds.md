@@ -71,7 +71,9 @@ One simultaneous pair each, by the same method, as before → after. Each run ve
 | `far-fixes` | 8.9 → 9.5 | 12.3 → 11.9 | 55 + 14 → 57 + 15 |
 | `yard` | 8.8 → 9.5 | 11.9 → 11.5 | 59 + 15 → 58 + 14 |
 
-**Fleets of mostly strong trucks gain nothing, and load 4 to 20% slower.** Their later cost may have risen by a few percent. In `world` the moves got dearer by as much as the evaluation gained, probably because some trucks that it predicts to be partial are members.
+**Fleets of mostly strong trucks gain nothing, and load 4 to 20% slower.** Their later cost may have risen by a few percent. In `world` the moves got dearer by as much as the evaluation gained.
+The sample's resolution is not the cause: with complete lists for all trucks with under 1 or 3 sampled rivals, moves took 32 µs, against 33, and 20 before the estimate. The likely cause, which is untested, is a zone with a cheap and a dear country.
+There a truck has many rivals in the zone and few nearby. A sample per part of the zone would show that.
 
 An estimate takes up to 4.2 µs in a microbenchmark, and 0.45 µs with a loop that the compiler vectorizes ([patch](first-builds/count-without-branches.patch)). In two simultaneous triples `anticorrelated` loaded in 8.0 and 8.4 s before the estimate,
 9.4 and 9.0 s with it, and 8.6 and 9.1 s with that loop. That shows no gain, and the patch was not run at the full load, so it is not applied.
