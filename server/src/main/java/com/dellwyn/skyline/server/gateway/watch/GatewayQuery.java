@@ -321,8 +321,9 @@ final class GatewayQuery {
             demoted.link.demoteSource(demoted);
         } else {
             shadow = null;
-            // After a lag this gateway may be failing, and the client's token still names the old source.
-            demoted.link.removeOpening(demoted, lagNs > 0);
+            // The client's token still names the old source. This gateway may be failing, and then withholds the cuts
+            // of its lane.
+            demoted.link.removeOpening(demoted, lagNs > 0 || promoted.link.isInGatewaysLane());
         }
         promoted.link.startSource(promoted, point == null ? createResumePoint() : point, priority);
         promoted.faultNanos -= lagNs;
