@@ -7,14 +7,14 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** The certificates of a fleet by slot. A {@link Certificate} is a copy of one. */
 public final class CertificateStore {
-    final BlockStore<float[]> blocks = new BlockStore<>(float[]::new);
+    final BlockStore<float[]> blocks = new BlockStore<>(float[]::new, Float.BYTES);
 
     void reserveSlots(int slotLimit) {
         blocks.reserveSlots(slotLimit);
     }
 
     long countBytes() {
-        return blocks.countBytes(Float.BYTES);
+        return blocks.countBytes();
     }
 
     public boolean contains(int slot) {
@@ -23,17 +23,18 @@ public final class CertificateStore {
 
     /** Loads the certificate of a present truck. */
     public void load(int slot, Certificate result) {
-        result.load(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot));
+        result.load(blocks.getArray(slot), blocks.getOffset(slot), blocks.getLength(slot));
     }
 
     /** Makes {@code result} a read-only view of a present truck's certificate, which is valid until that is replaced. */
     public void view(int slot, Certificate result) {
-        result.view(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot));
+        result.view(blocks.getArray(slot), blocks.getOffset(slot), blocks.getLength(slot));
     }
 
     /** Returns the ordinal of {@link Certificate#classify} for the certificate of a present truck, without loading it. */
     public int classify(int slot, Direction pickup) {
-        return Certificate.classify(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot), pickup, null);
+        return Certificate.classify(
+                blocks.getArray(slot), blocks.getOffset(slot), blocks.getLength(slot), pickup, null);
     }
 
     /**
@@ -43,7 +44,7 @@ public final class CertificateStore {
     public void markProof(int slot, Certificate copy, int listIndex) {
         if (!copy.isProof(listIndex)) {
             copy.markProof(listIndex);
-            Certificate.markProof(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot), listIndex);
+            Certificate.markProof(blocks.getArray(slot), blocks.getOffset(slot), blocks.getLength(slot), listIndex);
         }
     }
 

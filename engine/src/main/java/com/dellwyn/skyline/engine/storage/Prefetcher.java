@@ -16,24 +16,26 @@ public final class Prefetcher {
     /** Longer blocks are long enough for the hardware's prefetcher. */
     private static final int MAX_LINE_COUNT = 32;
 
-    /** Offsets are written in steps of this many, which makes the end of that loop predictable. */
+    /** Addresses are written in steps of this many, which makes the end of that loop predictable. */
     private static final int STEP_LINE_COUNT = 4;
 
     /** Keeps the compiler from removing the reads. */
     int sum;
 
-    private final int[] offsets = new int[GROUP_SIZE * MAX_LINE_COUNT];
+    private final int[] addresses = new int[GROUP_SIZE * MAX_LINE_COUNT];
     private final int[] ranges = new int[2 * GROUP_SIZE];
 
     /** Reads up to {@code maxLength} bytes of each block. */
     public void prefetchBytes(BlockStore<byte[]> store, IntArrayList slots, int position, int maxLength) {
         if (position % GROUP_SIZE == 0) {
-            byte[] array = store.getArray();
+            byte[][] segments = store.getSegments();
+            int shift = store.getOffsetBitCount();
+            int mask = (1 << shift) - 1;
             int total = 0;
-            for (int index = 0, count = collectOffsets(store, slots, position, 0, maxLength, CACHE_LINE_BYTES);
+            for (int index = 0, count = collectAddresses(store, slots, position, 0, maxLength, CACHE_LINE_BYTES);
                     index < count;
                     index++) {
-                total += array[offsets[index]];
+                total += segments[addresses[index] >>> shift][addresses[index] & mask];
             }
             sum = total;
         }
@@ -42,12 +44,14 @@ public final class Prefetcher {
     /** Reads each block but its last {@code skippedLength} floats. */
     public void prefetchFloats(BlockStore<float[]> store, IntArrayList slots, int position, int skippedLength) {
         if (position % GROUP_SIZE == 0) {
-            float[] array = store.getArray();
-            int count = collectOffsets(
+            float[][] segments = store.getSegments();
+            int shift = store.getOffsetBitCount();
+            int mask = (1 << shift) - 1;
+            int count = collectAddresses(
                     store, slots, position, skippedLength, Integer.MAX_VALUE, CACHE_LINE_BYTES / Float.BYTES);
             int total = 0;
             for (int index = 0; index < count; index++) {
-                total += Float.floatToRawIntBits(array[offsets[index]]);
+                total += Float.floatToRawIntBits(segments[addresses[index] >>> shift][addresses[index] & mask]);
             }
             sum = total;
         }
@@ -73,14 +77,14 @@ public final class Prefetcher {
         sum = total;
     }
 
-    private int collectOffsets(
+    private int collectAddresses(
             BlockStore<?> store, IntArrayList slots, int position, int skippedLength, int maxLength, int lineLength) {
         int slotCount = Math.min(GROUP_SIZE, slots.size() - position);
         int[] elements = slots.elements();
         for (int index = 0; index < slotCount; index++) {
             int slot = elements[position + index];
             boolean isValid = slot >= 0 && slot < store.getSlotLimit();
-            ranges[2 * index] = isValid ? store.getOffset(slot) : 0;
+            ranges[2 * index] = isValid ? store.getAddress(slot) : 0;
             ranges[2 * index + 1] = isValid ? store.getLength(slot) : 0;
         }
         int limit = Math.min(maxLength, (MAX_LINE_COUNT - 1) * lineLength);
@@ -92,11 +96,11 @@ public final class Prefetcher {
             int line = 0;
             do {
                 for (int step = 0; step < STEP_LINE_COUNT; step++, line++) {
-                    offsets[count + line] = first + line * lineLength;
+                    addresses[count + line] = first + line * lineLength;
                 }
             } while (line < lineCount);
             count += lineCount;
-            offsets[count - 1] = first + span;
+            addresses[count - 1] = first + span;
         }
         return count;
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** {@link Candidate}s by slot. Reads may be concurrent. */
 public final class TruckStore {
-    private final BlockStore<byte[]> blocks = new BlockStore<>(byte[]::new);
+    private final BlockStore<byte[]> blocks = new BlockStore<>(byte[]::new, Byte.BYTES);
 
     /** Returns a number above every slot in use. */
     public int getSlotLimit() {
@@ -24,7 +24,7 @@ public final class TruckStore {
     }
 
     public long countBytes() {
-        return blocks.countBytes(Byte.BYTES);
+        return blocks.countBytes();
     }
 
     public boolean contains(int slot) {
@@ -37,7 +37,7 @@ public final class TruckStore {
             return truck == null && !contains(slot);
         }
         int offset = blocks.getOffset(slot);
-        return Arrays.equals(blocks.getArray(), offset, offset + blocks.getLength(slot), truck, 0, truck.length);
+        return Arrays.equals(blocks.getArray(slot), offset, offset + blocks.getLength(slot), truck, 0, truck.length);
     }
 
     /** The same for the {@link TruckRecord} that begins the truck. It ignores the bytes after {@code record}. */
@@ -48,16 +48,16 @@ public final class TruckStore {
         int offset = blocks.getOffset(slot);
         int length = TruckRecord.getByteCount(record);
         return length <= blocks.getLength(slot)
-                && Arrays.equals(blocks.getArray(), offset, offset + length, record, 0, length);
+                && Arrays.equals(blocks.getArray(slot), offset, offset + length, record, 0, length);
     }
 
     /** Returns whether a present truck has the id of {@code truck}. */
     public boolean holdsId(int slot, byte[] truck) {
         int offset = blocks.getOffset(slot);
         return Arrays.equals(
-                blocks.getArray(),
+                blocks.getArray(slot),
                 offset + TruckRecord.ID_OFFSET,
-                offset + TruckRecord.getIdEnd(blocks.getArray(), offset),
+                offset + TruckRecord.getIdEnd(blocks.getArray(slot), offset),
                 truck,
                 TruckRecord.ID_OFFSET,
                 TruckRecord.getIdEnd(truck, 0));
@@ -70,7 +70,7 @@ public final class TruckStore {
 
     /** Appends a present truck to {@code output}. */
     public void writeTruck(int slot, ByteBuffer output) {
-        output.put(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot));
+        output.put(blocks.getArray(slot), blocks.getOffset(slot), blocks.getLength(slot));
     }
 
     /** Returns a copy of a present truck. */
@@ -80,12 +80,12 @@ public final class TruckStore {
 
     /** Returns the record of a present truck up to the end of its id. */
     public byte[] copyId(int slot) {
-        return copyPrefix(slot, TruckRecord.getIdEnd(blocks.getArray(), blocks.getOffset(slot)));
+        return copyPrefix(slot, TruckRecord.getIdEnd(blocks.getArray(slot), blocks.getOffset(slot)));
     }
 
     /** Copies a present truck to {@code buffer}, which needs {@link Candidate#MAX_BYTE_COUNT} bytes, and returns that. */
     public byte[] readTruck(int slot, byte[] buffer) {
-        System.arraycopy(blocks.getArray(), blocks.getOffset(slot), buffer, 0, blocks.getLength(slot));
+        System.arraycopy(blocks.getArray(slot), blocks.getOffset(slot), buffer, 0, blocks.getLength(slot));
         return buffer;
     }
 
@@ -125,6 +125,6 @@ public final class TruckStore {
     }
 
     private byte[] copyPrefix(int slot, int byteCount) {
-        return Arrays.copyOfRange(blocks.getArray(), blocks.getOffset(slot), blocks.getOffset(slot) + byteCount);
+        return Arrays.copyOfRange(blocks.getArray(slot), blocks.getOffset(slot), blocks.getOffset(slot) + byteCount);
     }
 }
