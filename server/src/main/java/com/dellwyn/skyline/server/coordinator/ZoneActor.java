@@ -68,14 +68,22 @@ final class ZoneActor {
         return meter.getLoad();
     }
 
-    /** Returns empty unless the zone is live and has queries. */
+    /**
+     * Returns empty unless the zone is live and has queries. The same holds while a new second evaluator catches up: its backlog
+     * delays no answer, and control would take it for an overload and shed evaluators again.
+     */
     Optional<Backlog> measureBacklog() {
-        return getState() == ZoneState.LIVE
-                        && getLoad().getQueryCount() + getLoad().getShadowCount() > 0
-                ? Optional.of(lifecycle.backlog.measureBacklog().toBuilder()
-                        .setHasFilter(TruckSelector.hasListTerms(key.getSelector()))
-                        .build())
-                : Optional.empty();
+        ZoneLoad load = getLoad();
+        if (getState() != ZoneState.LIVE || load.getQueryCount() + load.getShadowCount() == 0) {
+            return Optional.empty();
+        }
+        Backlog backlog = lifecycle.backlog.measureBacklog();
+        if (backlog.getAgeMs() > 0 && load.getQueryCount() == 0 && lifecycle.mayBeCatchingUp()) {
+            return Optional.empty();
+        }
+        return Optional.of(backlog.toBuilder()
+                .setHasFilter(TruckSelector.hasListTerms(key.getSelector()))
+                .build());
     }
 
     /** See {@link ZoneLifecycle#lacksMemory}. */

@@ -56,6 +56,9 @@ final class ZoneLifecycle {
     /** A live zone has a measured utilization after this, and is ready even if it has not caught up. */
     private static final long STARTUP_DURATION_NS = TimeUnit.SECONDS.toNanos(4);
 
+    /** A zone applies the input that arrived during its loading within this time, also on busy cores. */
+    private static final long MAX_CATCH_UP_DURATION_NS = TimeUnit.SECONDS.toNanos(10);
+
     /** After this, a zone that no client waits for no longer lets the others load first. */
     private static final long MAX_BACKGROUND_WAIT_NS = TimeUnit.SECONDS.toNanos(20);
 
@@ -123,6 +126,11 @@ final class ZoneLifecycle {
     /** Returns whether the zone is not live, or only since so recently that its utilization is unknown. Thread-safe. */
     private boolean isStarting() {
         return state != ZoneState.LIVE || services.runtime().getMonotonicNs() - stateStartNs < STARTUP_DURATION_NS;
+    }
+
+    /** Returns whether a backlog of a live zone may still be that of its loading. Thread-safe. */
+    boolean mayBeCatchingUp() {
+        return services.runtime().getMonotonicNs() - stateStartNs < MAX_CATCH_UP_DURATION_NS;
     }
 
     /** Returns whether the zone waits because it does not fit in memory. Thread-safe. */

@@ -15,6 +15,7 @@ import io.grpc.ClientCall;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +130,29 @@ final class SlowZoneTest {
         }
 
         assertQueriesStayFresh();
+    }
+
+    @Test
+    void newEvaluatorWithOnlyShadowsReportsABacklogOnlyIfItLasts() {
+        getNode(2).cutDuration = Duration.ofMillis(700);
+        QueryCommands.Builder commands = QueryCommands.newBuilder();
+        commands.addCommandsBuilder()
+                .getOpenBuilder()
+                .setZone(cluster.getView()
+                        .findZone(new FacePoint(0, 0, 0), "", 0)
+                        .zone())
+                .setIsShadow(true)
+                .setSpec(QuerySpec.newBuilder()
+                        .setLatE7(400_000_000)
+                        .setLonE7(-900_000_000)
+                        .setThreshold(0.5));
+        GatewayModel.startCall(cluster.network.createChannels(writer), 2, new ClientCall.Listener<>() {})
+                .sendMessage(commands.build());
+        BooleanSupplier hasBacklog =
+                () -> getNode(2).coordinator.measureBacklogs().stream().anyMatch(backlog -> backlog.getAgeMs() > 0);
+
+        assertThat(simulation.runUntil(hasBacklog, Duration.ofSeconds(9))).isFalse();
+        assertThat(simulation.runUntil(hasBacklog, Duration.ofSeconds(6))).isTrue();
     }
 
     @Test
