@@ -33,7 +33,7 @@ final class Coordinators {
     private static final double RESERVE_SHARE_OF_WORK = 0.5;
 
     /** Replaces {@link #RESERVE_SHARE_OF_CORES} for the nodes of one host, each of which can use the others' reserves. */
-    private static final double SHARED_HOST_RESERVE_SHARE_OF_CORES = 0.12;
+    private static final double SHARED_HOST_RESERVE_SHARE_OF_CORES = 0.08;
 
     /** An evaluator below this share of a node's cores always fits, because the measurements vary by more. */
     private static final double MAX_NEGLIGIBLE_SHARE = 0.01;
@@ -81,9 +81,6 @@ final class Coordinators {
     /** The node of each evaluator that is loading. */
     private final Multiset<Integer> loadingIds = HashMultiset.create();
 
-    /** The host of each member. */
-    private final Multiset<String> memberHosts = HashMultiset.create();
-
     private int maxLoadCount = MIN_CONCURRENT_LOAD_COUNT;
 
     Coordinators(
@@ -101,7 +98,6 @@ final class Coordinators {
         this.cpu = cpu;
         shortages = new MemoryShortages(observation, history);
         List<Member> members = view.getState().getMembersList();
-        members.forEach(member -> memberHosts.add(OverloadTracker.getHost(member)));
         hasRecentFailure = observation.hasRecentFailure(members);
         List<Member> coordinators = members.stream()
                 .filter(member -> Observation.isAssignable(member, Roles.COORDINATOR))
@@ -181,7 +177,7 @@ final class Coordinators {
     double computeWorkLimit(int nodeId) {
         double capacity = getCapacity(nodeId);
         double reserveShare =
-                memberHosts.count(getHost(nodeId)) > 1 ? SHARED_HOST_RESERVE_SHARE_OF_CORES : RESERVE_SHARE_OF_CORES;
+                overloads.sharesHost(nodeId) ? SHARED_HOST_RESERVE_SHARE_OF_CORES : RESERVE_SHARE_OF_CORES;
         return Math.max(capacity - reserveShare * getSize(nodeId), capacity / (1 + RESERVE_SHARE_OF_WORK));
     }
 

@@ -4,8 +4,10 @@ import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Decides which nodes must give up evaluators for lack of CPU time, and when they may take some again. A node that is
@@ -13,8 +15,6 @@ import java.util.Set;
  */
 final class OverloadTracker {
     private record OverloadKey(int nodeId) {}
-
-    private record CompilingKey(int nodeId) {}
 
     private record SheddingKey(int nodeId) {}
 
@@ -24,6 +24,9 @@ final class OverloadTracker {
 
     /** A node reports one long tick as an overload for a second. */
     private static final long MIN_OVERLOAD_MS = 1500;
+
+    /** A mild overload of one node costs all nodes of its host their redundant evaluators, which then take half a minute to return. */
+    private static final long MIN_SHARED_HOST_OVERLOAD_MS = 4000;
 
     /** A mild overload ends by itself once the engines are compiled, and loading the evaluators again would prolong it. */
     private static final long MIN_COMPILING_OVERLOAD_MS = 8000;
@@ -49,6 +52,7 @@ final class OverloadTracker {
     private final PlanHistory history;
     private final Map<Integer, Backoff> backoffs = new HashMap<>();
     private final Set<Integer> overloadedIds = new HashSet<>();
+    private Set<Integer> sharedHostIds = Set.of();
     private long nowMs;
     private boolean isSevere;
 
@@ -60,15 +64,14 @@ final class OverloadTracker {
         nowMs = observation.getNowMs();
         isSevere = observation.computeLateCutShare() > MAX_MILD_LATE_CUT_SHARE;
         boolean isLastingSevere = history.hasPersisted(SEVERE_KEY, isSevere, MIN_COMPILING_SEVERE_MS);
+        sharedHostIds = findSharedHostIds(observation);
         overloadedIds.clear();
         Set<String> overloadedHosts = new HashSet<>();
         backoffs.values().removeIf(backoff -> nowMs - backoff.endMs() > MAX_BACKOFF_MS);
         for (NodeReport report : observation.getLiveReports()) {
             int nodeId = report.getMember().getNodeId();
-            boolean isLasting =
-                    history.hasPersisted(new CompilingKey(nodeId), report.getOverloaded(), MIN_COMPILING_OVERLOAD_MS);
-            if (history.hasPersisted(new OverloadKey(nodeId), report.getOverloaded(), MIN_OVERLOAD_MS)
-                    && (isLastingSevere || isLasting || !report.getCompiling())) {
+            long minDurationMs = computeMinOverloadMs(report, isLastingSevere);
+            if (history.hasPersisted(new OverloadKey(nodeId), report.getOverloaded(), minDurationMs)) {
                 overloadedIds.add(nodeId);
                 overloadedHosts.add(getHost(report.getMember()));
             }
@@ -101,6 +104,11 @@ final class OverloadTracker {
         return isSevere;
     }
 
+    /** Returns whether {@code nodeId} uses the same CPUs as another live node. */
+    boolean sharesHost(int nodeId) {
+        return sharedHostIds.contains(nodeId);
+    }
+
     boolean isOverloaded(int nodeId) {
         return overloadedIds.contains(nodeId);
     }
@@ -122,6 +130,23 @@ final class OverloadTracker {
     /** Records that {@code nodeId} has been given an evaluator of a warm zone. */
     void recordAssignment(int nodeId) {
         history.recordAction(new AssignmentKey(nodeId));
+    }
+
+    private static Set<Integer> findSharedHostIds(Observation observation) {
+        Map<String, List<Member>> membersByHost = observation.getLiveReports().stream()
+                .map(NodeReport::getMember)
+                .collect(Collectors.groupingBy(OverloadTracker::getHost));
+        return membersByHost.values().stream()
+                .filter(members -> members.size() > 1)
+                .flatMap(members -> members.stream().map(Member::getNodeId))
+                .collect(Collectors.toSet());
+    }
+
+    private long computeMinOverloadMs(NodeReport report, boolean isLastingSevere) {
+        if (report.getCompiling()) {
+            return isLastingSevere ? MIN_OVERLOAD_MS : MIN_COMPILING_OVERLOAD_MS;
+        }
+        return isSevere || !sharesHost(report.getMember().getNodeId()) ? MIN_OVERLOAD_MS : MIN_SHARED_HOST_OVERLOAD_MS;
     }
 
     private long computeBackoffMs(int nodeId) {

@@ -40,8 +40,20 @@ final class LoadPlanningTest {
     }
 
     @Test
+    void singleStallOfAWarmSharedMachineShedsNothing() {
+        CpuSimulation simulation = createSharedMachine(6);
+        runLoad(simulation, 1, 10);
+        simulation.hosts.getFirst().backgroundCores += 12;
+        runLoad(simulation, 1, 3);
+        simulation.hosts.getFirst().backgroundCores -= 12;
+        runLoad(simulation, 1, 20);
+
+        assertThat(simulation.mapChangeCount).as("%s", simulation).isZero();
+    }
+
+    @Test
     void allEvaluatorsReturnToASharedMachineThatHeldThemBeforeABurst() {
-        CpuSimulation simulation = createSharedMachine(7);
+        CpuSimulation simulation = createSharedMachine(7.6);
         runLoad(simulation, 1, 20);
         assertThat(simulation.countDegradedShards()).as("%s", simulation).isZero();
         runLoad(simulation, 2.5, 10);
