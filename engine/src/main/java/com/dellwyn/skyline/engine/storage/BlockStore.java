@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.engine.storage;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntIntBiConsumer;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -40,7 +40,7 @@ public final class BlockStore<A> {
 
     private final IntFunction<A> arrayFactory;
     private final List<IntArrayList> freeAddressesByClass = new ArrayList<>();
-    private IntConsumer allocationListener = _ -> {};
+    private IntIntBiConsumer allocationListener = (_, _) -> {};
     private final int elementBytes;
     private final int offsetBitCount;
     private final int offsetMask;
@@ -76,8 +76,11 @@ public final class BlockStore<A> {
         segments[0] = firstSegment;
     }
 
-    /** {@code listener} gets the length of each new array before it is allocated. If it throws, discard the store. */
-    public void setAllocationListener(IntConsumer listener) {
+    /**
+     * Before each allocation, {@code listener} gets the length of the new array, and that of the array that it replaces or 0. If it
+     * throws, discard the store.
+     */
+    public void setAllocationListener(IntIntBiConsumer listener) {
         allocationListener = listener;
     }
 
@@ -255,7 +258,7 @@ public final class BlockStore<A> {
         }
         if (index == segments.length) {
             int length = Math.min(segmentLength, blockSize + end / 8);
-            A segment = allocateArray(length);
+            A segment = allocateArray(length, 0);
             segments = Arrays.copyOf(segments, index + 1);
             segments[index] = segment;
             lastSegmentLength = length;
@@ -277,14 +280,14 @@ public final class BlockStore<A> {
     }
 
     private void resizeLastSegment(int length) {
-        A segment = allocateArray(length);
+        A segment = allocateArray(length, lastSegmentLength);
         System.arraycopy(segments[segments.length - 1], 0, segment, 0, Math.max(0, end - getLastSegmentStart()));
         segments[segments.length - 1] = segment;
         lastSegmentLength = length;
     }
 
-    private A allocateArray(int length) {
-        allocationListener.accept(length);
+    private A allocateArray(int length, int replacedLength) {
+        allocationListener.accept(length, replacedLength);
         return arrayFactory.apply(length);
     }
 

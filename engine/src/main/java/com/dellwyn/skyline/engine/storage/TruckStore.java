@@ -3,10 +3,10 @@ package com.dellwyn.skyline.engine.storage;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntIntBiConsumer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Candidate}s by slot. Reads may be concurrent. */
@@ -19,7 +19,7 @@ public final class TruckStore {
     }
 
     /** See {@link BlockStore#setAllocationListener}. */
-    public void setAllocationListener(IntConsumer byteCountListener) {
+    public void setAllocationListener(IntIntBiConsumer byteCountListener) {
         blocks.setAllocationListener(byteCountListener);
     }
 

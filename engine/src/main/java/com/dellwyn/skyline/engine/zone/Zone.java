@@ -283,11 +283,11 @@ public final class Zone {
         budget.reserveBytes(reservedBytes);
     }
 
-    /** A later reservation includes only the growth of the store, because the array replaces another. */
-    private void reserveStoreArray(int length) {
+    /** A later reservation includes only the growth of the store, because the array may replace another. */
+    private void reserveStoreArray(int length, int replacedLength) {
         long arrayBytes = BlockStore.roundToRegions(length);
         budget.reserveArray(arrayBytes, reservedBytes);
-        reservedBytes += Math.max(0, arrayBytes - trucks.current.countBytes());
+        reservedBytes += Math.max(0, arrayBytes - BlockStore.roundToRegions(replacedLength));
     }
 
     /** Reports the evaluator's {@code usage} with the assembler's, which ends all reservations. */

@@ -1,11 +1,13 @@
 package com.dellwyn.skyline.engine.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,13 +73,18 @@ final class BlockStoreTest {
     void largeStoreAllocatesOnlySmallArraysAndReleasesThem() {
         BlockStore<float[]> store = new BlockStore<>(float[]::new, Float.BYTES);
         List<Integer> allocatedLengths = new ArrayList<>();
-        store.setAllocationListener(allocatedLengths::add);
+        LongAdder growthBytes = new LongAdder();
+        store.setAllocationListener((length, replacedLength) -> {
+            allocatedLengths.add(length);
+            growthBytes.add((long) (length - replacedLength) * Float.BYTES);
+        });
         float[] block = new float[1 << 16];
         for (int slot = 0; slot < SLOT_COUNT; slot++) {
             store.put(slot, block, 0, block.length);
         }
         assertThat(allocatedLengths).isNotEmpty().allMatch(length -> length * Float.BYTES < 16 << 20);
         assertThat(store.countBytes()).isBetween(50L << 20, 59L << 20);
+        assertThat(growthBytes.sum()).isCloseTo(store.countBytes(), within(1L << 20));
 
         for (int slot = 0; slot < SLOT_COUNT; slot += 2) {
             store.remove(slot);
