@@ -66,3 +66,53 @@ So the larger young generation stays: it lowers the p99 by a quarter, for 1.5 GB
 
 Each heap shrank 4 to 8 s into the load, grew by about 15 MB/s, and expanded to its maximum once that added up to 128 MB. That pause took 96 to 111 ms, once per node between seconds 13 and 86,
 and the young generation then touched 600 MB of new pages. Growth of up to 64 MB/s is now left to the collector's own steps.
+
+## Scheduling on fewer cores
+
+A second such run had 28 vCPUs ([patch](start-of-a-load/live-priorities.patch)). It held the load for 150 s and shed nothing. Its intervals had a p99 of 226 to 1,137 ms, which followed the host's steal time of 0 to 3.5 cores.
+None of these had an effect beyond the noise of ±7% in the p50 and ±10% in the p99: zones at nice 12, gateways at nice 0, the write path at nice 0, 10 threads for zones, a further worker per 1.5 ms, and overdue flushes after 200 ms.
+In single runs on the idle machine, the p99 was 371 ms by default, 465 with zones at nice 12, and 378 with 3 compiler threads.
+
+## Segments for large stores
+
+In that run a node took 150 to 200 ms to reach a safepoint five times, and those intervals had a p99 of 430 to 760 ms. In both profiles with such a stall, a zone was allocating a larger array for its certificates.
+A `BlockStore` now consists of segments, of which only the last grows.
+
+| option | evaluation and moves in the engine benchmark, µs per update | verdict |
+| --- | --- | --- |
+| One array | 43.2 and 16.2 | Replaced |
+| Segments of 4 MB | 3% and 9% more than a build with one array, which also differed in other commits | No. The presumed cause is that every bounds check reads a header, and all headers share one cache set. |
+| **Segments of 16 MB** | 43.0 and 16.6 | Kept. Both figures are means of six runs, side by side with those of the first row. |
+| More spare elements after the first build | | Not built. It only postpones the growth, and a zone's load stalls its node too. |
+
+Two runs with segments, of 70 and 40 s at the full load, had no time to safepoint above 70 ms on a node. The first, of `anticorrelated`, had a maximum of 1.06 s in the warm-up and a p99 of 334 ms on 20.2 cores, while the host took up to 2.7 cores.
+The gain for the p99 was not measured by itself.
+
+## Restored evaluators were shed again
+
+A run of `carrier-repricing` showed two more causes of lost redundancy. Both changes have only simulated tests.
+
+| observation | change |
+| --- | --- |
+| One zone was 1.3 s behind for 2 s after a repricing, and 10 of 17 zones lost their second evaluator. | On a host with several nodes, a mild overload must last 4 s. Other clusters keep 1.5 s, for the reason in the rejected row above. |
+| Three restored evaluators were 3 s behind when they had loaded. Their nodes reported that as an overload, and control shed 8 evaluators, although no answer was then over 0.6 s late. | An evaluator with only shadows reports no backlog in its first 10 s. |
+| The slower machine holds `anticorrelated` with 11% of its cores idle, so a reserve of 12% kept the last evaluators away. | The reserve of a shared host is 8%. |
+
+## What is still late
+
+Single runs on the idle machine, before the last two sections:
+
+| workload | held | p99, ms | maximum in the warm-up, s | without admission |
+| --- | --- | --- | --- | --- |
+| `hotspot` | yes | 399 | 2.2 | |
+| `resurface` | yes | 1,215 | 1.7 | |
+| `carrier-repricing` | **no** | 4,751 | 19.6 | held, with 1,187 ms and 2.8 s |
+| `dispatch` | **no** | 8,139 | 12.4 | held, with 2,628 ms and 16.2 s, and 5,605 resets |
+
+**Admission was worse than none in both pairs,** and was not changed. Once a saturated machine has slowed its writers to half, their backlog drains only at the spare capacity, whereas a zone that is far behind saves work in its long ticks.
+In `dispatch` admission kept the freshness under 1.9 s, against 4.7 s in the window without it. In `carrier-repricing` it did not: 13.2 s against 2.4. That tail is not explained. A later run of the same seed with segments,
+on the other machine, had a p99 of 1,448 ms and a maximum of 2.8 s. It was not held either, because writers waited for 2 s after one repricing.
+
+**`dispatch` does not fit on 32 vCPUs with two evaluators.** The guess was that refills of 22,500 windows take 100 CPU seconds at the start. A profile has about 20, with a peak of 2.5 cores in seconds 5 to 10, when the machine was long saturated.
+Beyond `anticorrelated`, the gateways take 1.7 cores more for JSON and TLS, and a move scans the zone on both evaluators, for 1.5 to 1.9 cores on each. A shadow without a window needs no such scan.
+Control sheds the second evaluators only after 9 to 13 s, because the nodes are compiling and admission keeps the cuts fresh. No change was made for it.
