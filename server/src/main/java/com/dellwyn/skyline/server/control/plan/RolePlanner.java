@@ -139,6 +139,12 @@ final class RolePlanner {
         for (int index = 0; index < demands.length; index++) {
             fillPool(POOLED_ROLES.get(index), (int) (surplusRatio * demands[index]));
         }
+        // Followers feed the second evaluators, so the partition pool grows with them, by at most half of the
+        // spare cores. See journal/one-core-machines.md.
+        double partitionDemand = surplusRatio * demands[0];
+        double spareCoreCount = availableCoreCount - surplusRatio * (demands[0] + demands[1] + demands[2]);
+        fillPool(Roles.PARTITION, (int)
+                Math.min(zoneReplicaCount * partitionDemand, partitionDemand + spareCoreCount / 2));
         addPartitionMemory();
         return members;
     }

@@ -26,8 +26,10 @@ final class RolePlanningTest {
         for (String role : List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY)) {
             assertThat(listPool(large, role))
                     .hasSameSizeAs(listPool(small, role))
-                    .hasSizeBetween(30, role.equals(Roles.COORDINATOR) ? 105 : 39);
+                    .hasSizeBetween(30, 105);
         }
+        assertThat(listPool(large, Roles.PARTITION)).hasSize(60);
+        assertThat(listPool(large, Roles.GATEWAY)).hasSize(39);
         assertWorkIsInSeparatePools(large);
     }
 
