@@ -11,6 +11,7 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.dellwyn.skyline.server.transport.PeerHealth;
+import com.google.common.collect.Comparators;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -126,7 +127,10 @@ public final class BacklogReporter extends BacklogsGrpc.BacklogsImplBase impleme
     }
 
     private void sendReportIfDue() {
-        if (runtime.getMonotonicNs() - lastReportNs < INTERVAL.toNanos()) {
+        // Each report goes to every gateway, so long ticks also space the reports.
+        Duration interval =
+                Comparators.max(INTERVAL, runtime.getTickSchedule().send().period());
+        if (runtime.getMonotonicNs() - lastReportNs < interval.toNanos()) {
             return;
         }
         BacklogReport report = createReport();
