@@ -27,6 +27,7 @@ Acknowledgements in ms, for each interval of 5 s.
 | --- | --- | --- |
 | A slow gateway got its full share of the requests, until they filled the writer's 256 requests in flight. | The rotation skips a gateway that has more pending requests than the mean. | The fifth row. The p99 stays high, because one of three gateways still gets over 1% of the updates. |
 | One gateway's refusal cut the writer's window for all gateways to the updates then in flight. A writer at its window sends few large requests, which gateways refuse sooner. | A refusal cuts the window only if no other gateway is left. | Not separated from the first. In the starved run, the window held 65,000 updates back while 7 requests were in flight. The cluster's run looks alike, but its windows were not recorded. |
+| After a refusal the window grew by a sixteenth per round trip, for ever. [On the cluster](where-the-time-goes-after-the-write-path-work.md), two of 14 writers sent 25 to 65% of their rate for 10 to 15 s after each stall, with 80,000 updates queued and 15,000 in flight. | It doubles per round trip again from a second after the last refusal. | In the next run windows reopened within 4 s. Its machines were slower, so no gain in the delay is shown. |
 | The router spaced a partition's batches by a third of its oldest one's age. From 150 ms on that skips ticks, and a request waits for all its partitions. | A sixteenth | The second row, about 60 ms. |
 | The refusals for too many pending updates or uploads were in no metric, so the last report showed none. | They count in `skyline_gateway_refusals_total`. | |
 | From 65 nodes of 8 cores, the ticks would have been those of one-core machines: 200 ms instead of 50. | The limit is 112 such nodes. It is unchanged for one and two cores. | Found by reading. |

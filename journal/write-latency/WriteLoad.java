@@ -9,7 +9,7 @@ import org.HdrHistogram.*;
 
 /**
  * Sends the updates of the realtime workload, open-loop, through TCP proxies that also carry the nodes' peer traffic.
- * Arguments: BASE_PORT NODE_COUNT SCALE, then one step each as SECONDS:RATE:ROUND_TRIP_MS:SLOW_GATEWAY_KB_PER_SECOND.
+ * Arguments: BASE_PORT CLUSTER_SIZE SCALE, then one step each as SECONDS:RATE:ROUND_TRIP_MS:SLOW_GATEWAY_KB_PER_SECOND.
  * Nodes from 3 on are gateways. The last step field limits the uploads to node 3, or is 0.
  */
 class WriteLoad {
