@@ -88,3 +88,6 @@ Three nodes and the driver on 32 vCPUs with default settings, under a profiler, 
 | with the estimate | 25 | 32,600 | 9.9 | yes | 184 / 462 / 797 |
 
 **It holds with one evaluator per zone.** The second ones are still shed, because two take about 22 cores. The first seconds are still late.
+
+That run preceded later changes of the compiler's threads, of shedding and of admission, and the window's first 5 s still delivered updates of the warm-up up to 2.3 s late. `world`, `overlap` and its port pickups were not run at the full load with the estimate.
+On an idle machine, `17ddaea9` held `depot` with a p99 of 270 ms and `independent` with 200 ms, once each and with all second evaluators. That build has other changes too.
