@@ -99,6 +99,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Twins and shadows](twins-and-shadows.md)
 - [Epochs, and streams from every replica](epochs.md)
 - [Failover under load](failover-under-load.md)
+- [Faults at the full load](faults-at-the-full-load.md)
 - [Gray leaders](gray-leaders.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Fresh answers after a kill](failover.md)

@@ -96,6 +96,8 @@ The two runs that had it recorded stalls of 3 to 4.5 s. Three more `slow-node` r
 
 ## Open
 
+[Faults at the full load](faults-at-the-full-load.md) closes the first and the third of these, and has the rows at scale 1.0.
+
 - Both misses above. A leader should refuse a transfer to a node that it has recently seen lag.
 - A slow node keeps a zone that has no second evaluator for 14 s, until control marks it. A fallback that has loaded is not compared with it.
 - Clients never return to a gateway that has recovered. After four faults, one gateway had 87% of the queries.
