@@ -116,3 +116,16 @@ on the other machine, had a p99 of 1,448 ms and a maximum of 2.8 s. It was not h
 **`dispatch` does not fit on 32 vCPUs with two evaluators.** The guess was that refills of 22,500 windows take 100 CPU seconds at the start. A profile has about 20, with a peak of 2.5 cores in seconds 5 to 10, when the machine was long saturated.
 Beyond `anticorrelated`, the gateways take 1.7 cores more for JSON and TLS, and a move scans the zone on both evaluators, for 1.5 to 1.9 cores on each. A shadow without a window needs no such scan.
 Control sheds the second evaluators only after 9 to 13 s, because the nodes are compiling and admission keeps the cuts fresh. No change was made for it.
+
+## Against 0.6.0
+
+**The aim, to be no slower than 0.6.0, is not shown.** `anticorrelated` alternated three times at `17ddaea9`, which precedes the segments and the section on restored evaluators. All runs of that build held, and no verified answer was wrong.
+
+| seed | 0.6.0: p99, ms | maximum in the warm-up, s | seconds waited for the host | `17ddaea9`: p99, ms | maximum in the warm-up, s | seconds waited for the host |
+| --- | --- | --- | --- | --- | --- | --- |
+| 840101 | 1,721, not held | 7.1 | 163 | 1,358, with all second evaluators shed | 8.5 | 56 |
+| 840102 | 593 | 7.3 | 129 | 455 | 2.7 | 5 |
+| 840103 | 370 | 1.8 | 12 | 472 | 3.5 | 12 |
+
+Only the last pair had a quiet host, and 0.6.0 won it, on 17.8 cores against 23.7. That machine is 89% busy with two evaluators, so the start can still tip it: one fault run of a nearby build began with a maximum of 9.9 s on a quiet host, and shed all second evaluators.
+`independent` had a p99 of 200 ms and `depot` of 270 ms, with all evaluators, and with maxima of 0.95 and 1.9 s in the warm-up.
