@@ -4,8 +4,8 @@
 
 [No row of issue 36](failover-under-load.md) had been shown at the full load, because the recorded fault run saturates the machine.
 
-**Result.** Every row but the planned changes now has a figure at scale 1.0, and no verified answer was wrong. **Only the loss of one link and of a site met their targets, in one run each.**
-With both evaluators a fault takes 2.2 to 3.6 s, once 8.2 s, and resets about 0.1% of the queries. A zone that has only one takes 5 to 23 s, and that state is common, because control sheds second evaluators on this machine.
+**Result.** Every row but the planned changes now has a figure at scale 1.0, four of them only without full redundancy, and no verified answer was wrong. **Only the loss of one link and of a site met their targets, in one run each.**
+With both evaluators the others take 2.2 to 3.3 s and reset 0.05 to 0.35% of the queries, but once 8.2 s and 1.3%. A zone that has only one takes up to 23 s, and that state is common, because control sheds second evaluators on this machine.
 
 ## Method
 
@@ -53,7 +53,7 @@ are unevenly spread. "Degraded" counts the zones, of 16, that had one evaluator 
 | 79da8526, with the rejected patch | 840104 | site loss, twice | 45 | no: 1,267 ms |
 | the same | 840105 | power loss, restart, slow node | 156 | no: 1,268 ms. The start of the load had shed all second evaluators. |
 
-The last five builds were of a branch. At scale 0.015 on 4 vCPUs, nine partitions and one-way losses took 1.2 to 1.7 s, with 2 resets in all and 1,341 right answers.
+All but the first two builds were of a branch. At scale 0.015 on 4 vCPUs, nine partitions and one-way losses took 1.2 to 1.7 s, with 2 resets in all and 1,341 right answers.
 
 ## Where the time goes
 
@@ -75,7 +75,7 @@ Two ways to gain 200 to 300 ms were not built. Retrying updates before the gatew
 
 | symptom | cause | change | its own gain |
 | --- | --- | --- | --- |
-| After a pause of 5 s, control shed 14 second evaluators, and needed 40 s to restore them. | The returning node's catch-up counted as an overload. | No overload is reported for 6 s after an outage ends. | Little by itself: 9 were shed when the 6 s had passed. |
+| After a pause of 5 s, control shed 14 second evaluators, and had not restored them 35 s later. | The returning node's catch-up counted as an overload. | No overload is reported for 6 s after an outage ends. | Little by itself: 9 were shed when the 6 s had passed. |
 | The return of a node took 2.7 and 3.3 s, longer than its failure. | Its zones left their lagging local replicas after 750 ms. That made about 650 changes of source, whose snapshots queued on the healthy nodes' engines for up to a second. | They wait for those 6 s. | Measured only together with the next: the return after a pause took 1.2 and 1.5 s, and the redundancy was back after 6 and 12 s. |
 | Acknowledgements took 0.5 to 1.1 s at a return. | The Java client sent updates to a gateway at its first response. | It skips the gateway until that has been ready for 3 s. | See above. |
 | After two faults, the gateways had 6,950, 0 and 23,050 queries. | Streams never returned. | A Java stream returns to its first gateway after 20 to 60 s. | 300 to 400 queries a second return. No delay was compared. |
@@ -83,6 +83,9 @@ Two ways to gain 200 to 300 ms were not built. Retrying updates before the gatew
 | `link-loss`, 8 of 60 seeds: 1.7 to 2.0 s | With six nodes, a gateway can lose the leader of a partition of which it has no replica. Nothing moves, and its clients waited for the confirmations to expire. | Followers name the leader that they hear. | At most 1.25 s in those 60 seeds |
 | One of those seeds then reset 3 queries. | A promotion closed the old source, while the new one's cuts were withheld. | The old source is detached. | That seed passes. The first version covered only promotions for a lag, and did not fix it. It has no test of its own. |
 | A coordinator with a backlog pinged every node. | It asked whether any node had failed. | It asks about its twins, its sources and the other replicas of its partitions. | Not measured on a large cluster |
+
+On 95db7e03, the new seeds 101 to 130 of `FailoverTargetTest` met their targets for `kill`, `restart`, `pause`, `partition`, `one-way-partition`, `link-loss` and `site-loss`.
+`slow-disk` missed with seed 129, by one reset 1.4 s after the fault began. Its cause was not examined.
 
 ## The restart of all nodes
 
