@@ -161,6 +161,7 @@ Seeds, scale and intervals are those of the [method](#method). Every verified an
 - **These two workloads cost the same as in the first table:** 0.45 and 0.76 cores, against 0.48 and 0.75. At this scale, the later work on the engine gained nothing here that this machine can show.
 - `--scalar` ended with `NoSuchMethodError`, because the engine had begun to call an overload of `blend` that the one-lane vectors lacked. That had happened once before.
   `ScalarVectorsTest` now compares them with the engine's class files. The one-lane rows ran with that fix.
+- At `078991d7`, after the last changes of the engine, the default runs of seed 101 had the same counts, and took 0.38 and 0.69 cores instead of 0.39 and 0.79.
 
 Zones hold more candidates than [before](#zone-size), as mean / maximum of 13 zones with seed 311. I did not repeat scale 10, which needs a heap of 40 GB.
 

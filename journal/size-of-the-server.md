@@ -3,7 +3,7 @@
 **Problem.** The server had 50,930 lines in 0.6.0. The plan for 0.7.0 replaced several mechanisms by simpler ones, and the target was to end below 52,000 lines without the new features.
 It had 63,800 with them. The guess was that the replaced mechanisms had left dead code behind.
 
-**The target is missed by about 5,200 to 6,500 lines, and the guess was wrong.**
+**The target is missed by about 5,300 to 6,600 lines, and the guess was wrong.**
 
 ## Count
 
@@ -21,10 +21,10 @@ It had 63,800 with them. The guess was that the replaced mechanisms had left dea
 | upgrades | 230 | 280 |
 | added partitions | 780 | 1,071 |
 | all features | 6,026 | 7,264 |
-| the server at 5a8b3561 | 64,490 | 64,490 |
-| **the server without them** | **58,464** | **57,226** |
+| the server at 078991d7 | 64,580 | 64,580 |
+| **the server without them** | **58,554** | **57,316** |
 
-Without blank lines, comments and imports, the server grew from 35,380 to 44,629 lines.
+Without blank lines, comments and imports, the server grew from 35,380 to 44,685 lines.
 
 The rest of the growth is mechanisms that are no feature in that list, in net lines of their commits:
 
