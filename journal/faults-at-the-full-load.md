@@ -18,7 +18,7 @@ With both evaluators the others take 2.2 to 3.3 s and reset 0.05 to 0.35% of the
 | `netem` for the round trip between sites | The kernel lacks it, so only that case uses proxies, in a process of their own. |
 
 The driver verifies sampled answers against the oracle and the order of all cuts. **It does not check the history,** so durability, stale flags and holds are not covered. The independent check ran the recorded
-driver once at the full load, with a kill and a partition, and found no violation of those. Three nodes and the driver share 32 vCPUs of a Xeon VM, on which the healthy load takes 24 to 28. So the survivors get the failed node's cores,
+driver once at the full load, with a kill and a partition, and found no violation of those. Three nodes and the driver share 32 vCPUs of an AMD EPYC VM, on which the healthy load takes 24 to 28. The seeds from 820103 to 840105 ran on a second VM of that size. So the survivors get the failed node's cores,
 but they also share them with its catch-up and with the driver, which reconnects 2,000 clients in one JVM. Six nodes, `metro`, and splits, drains and upgrades **were not run**.
 
 ## The rows
