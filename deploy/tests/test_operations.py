@@ -31,6 +31,9 @@ TIMEOUT_SECONDS = 180
 # Neither local clusters nor the kernel assign these, so none is taken before its server starts.
 CANDIDATE_PORTS = iter(range(random.randrange(8400, 8900), 9000))
 
+# Under nohup, the nodes would inherit an ignored SIGHUP, for which a JVM installs no handler.
+signal.signal(signal.SIGHUP, signal.SIG_DFL)
+
 
 def find_free_port() -> int:
     for port in CANDIDATE_PORTS:
