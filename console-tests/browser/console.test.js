@@ -399,13 +399,22 @@ function defineTests(browserName) {
     await waitForSelection("cheap");
     // The truck with the highest price and rating is at the top right of these axes.
     await page.selectOption("#x-axis", "Rating");
-    await waitUntilEqual(async () => {
-      // The banner of a stale answer moves the plot while it is shown.
-      const plot = await getBounds(page, "#plot-canvas");
-      await page.mouse.click(plot.x + plot.width - 31, plot.y + 21);
-      return page.locator("#tooltip .truck-id:visible").allTextContents();
-    }, [MARKUP_ID]);
-    await waitForSelection(MARKUP_ID);
+    await waitUntilEqual(
+      async () => {
+        // The banner of a stale answer moves the plot while it is shown.
+        const plot = await getBounds(page, "#plot-canvas");
+        const [x, y] = [plot.x + plot.width - 31, plot.y + 21];
+        await page.mouse.move(x - 1, y);
+        await page.mouse.move(x, y);
+        await page.mouse.down();
+        await page.mouse.up();
+        return {
+          tooltipIds: await page.locator("#tooltip .truck-id:visible").allTextContents(),
+          selectedIds: await page.locator("[aria-selected=true] .truck-id").allTextContents(),
+        };
+      },
+      { tooltipIds: [MARKUP_ID], selectedIds: [MARKUP_ID] },
+    );
 
     const readCanvases = () =>
       page
@@ -585,7 +594,6 @@ function defineTests(browserName) {
     await waitForText(page, "#answer-age", /^Answer as of ([3-9]|\d\d) s ago$/);
     assert.equal(await page.textContent("#connection"), "Stale");
     await page.dispatchEvent("body", "release-first");
-    await page.evaluate(() => new Promise(requestAnimationFrame));
     assert.equal(await page.textContent("#connection"), "Stale");
     await page.dispatchEvent("body", "release-all");
     await waitForText(page, "#connection", /^Live$/);
