@@ -153,6 +153,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [The independent check of 0.7.0](independent-check-0.7.0.md)
 - [The independent check of the redesign](independent-check-of-the-redesign.md)
 - [The independent check of the speed work](independent-check-of-the-speed-work.md)
+- [The independent check of the final code](independent-check-of-the-final-code.md)
 - [Review of the tests that changed after 0.2.0](review-of-changed-tests.md)
 - [The documents against the brief](documents-against-the-brief.md)
 - [Review against the libraries](library-review.md)

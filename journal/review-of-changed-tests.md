@@ -211,3 +211,35 @@ The reviewer is a model that wrote none of these changes, except two new cases f
 | The tests of the ledger, the pool, `PeerHealth` and the heap's trimming | Yes. They follow new names and rules. `DetailBudgetTest` and `SteadyReaderTest` keep their byte counts with other records. |
 
 **Not read:** the bodies of most new test classes, and parts of the differences of `RolePlanningTest` and `HeapTrimmerTest`.
+
+## The last changes of 0.7.0
+
+The reviewer is a model that wrote none of these changes, except the two tests below. It compared 2d715ef0 with 078991d7 by reading.
+
+| change | as strict? |
+| --- | --- |
+| `ConnectorsTest`: closing records 240 s ahead instead of 30, and one committed record instead of two | Yes for losses. **Not** for commits, which the sink now makes later. |
+| `PartitionProgressTest` | Stricter, with two model tests and the sequences that lost a record. |
+| `LoadPlanningTest`: a severe start lasts 6 s instead of 4 before evaluators are shed | **No.** It follows the new policy, which waits for 3 s of late cuts. |
+| `RolePlanningTest` | Yes. A range became the exact sizes of the new pools. |
+| `EngineBenchmarkTest` | It lost the call of the deleted warm followers. |
+| `BlockStoreTest`, `ZoneProgressTest`, and the selection of ports | Yes. They have more cases, or follow a constructor. |
+
+No expected failure was added or removed.
+
+### The deleted tests of backups, clocks and founding
+
+This time the bodies at 02ecdbc1 were read. A promise of the deleted merge of backups needs no test.
+
+| old test | promises that still hold | tested by |
+| --- | --- | --- |
+| `OldBackupTest` | No older backup undoes a removal, or the value of an incomplete truck. | `RestoredStateTest`, `ForgottenRemovalTest` |
+| | An expired removal of an earlier release survives restores, and lets partial updates create the truck. An expired position expires no other. | **Nothing.** Now the new `OldBackupTest`. |
+| `BackupOrderTest`, `RestoredCopyTest` | Backups of random histories, also with wrong clocks, change nothing in their cluster. A restored cluster treats late updates as its source does. | Only fixed cases, and export lines in `UpdateOrderTest`. Now the new `OldBackupTest`. |
+| `ExportRestoreTest`, `BackupIT` | Exports of every release restore, truncated files are refused, CSV keeps cleared equipment, and files are synced. | `RestorerTest`, `BackupIT`, `CsvExportTest`. The refusal of an old export by `import` is gone, as point 1 above says. |
+| `WrongClockTest` | Wrong times block no later update, also after a restore. | `WrongClockTest`, `RestoredStateTest` |
+| `FoundingTest` | Empty founders and old images create and acknowledge nothing. | `FoundingTest`, `InitTest` |
+| `RestoredFounderTest` | A directory from before a growth exits when a member reaches it. | `SingleNodeUpgradeTest` |
+| | Its diverged updates stay readable under another `cluster_name`. | **Nothing.** Now `SingleNodeUpgradeTest`. |
+
+Four planted faults at once made 7 of the new `OldBackupTest`'s 9 cases fail. The case of an expired removal beside an existing truck, the case without a wrong clock, and the new step of `SingleNodeUpgradeTest` were not seen to fail.
