@@ -12,6 +12,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [The cost of the first changes of 0.7.0](cost-of-the-first-changes-of-0.7.0.md)
 - [The cost of the redesign](cost-of-the-redesign.md)
 - [The cost of the speed work](cost-of-the-speed-work.md)
+- [The runs of 0.7.0](runs-of-0.7.0.md)
 - [Figures of 0.2.0 to 0.6.0](figures-before-0.7.0.md)
 - [How the benchmark measures freshness and verifies answers](measuring-method.md)
 - [Measuring a frame's delay end to end](end-to-end-delay.md)

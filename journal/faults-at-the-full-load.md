@@ -4,7 +4,7 @@
 
 [No row of issue 36](failover-under-load.md) had been shown at the full load, because the recorded fault run saturates the machine.
 
-**Result.** Every row but the planned changes now has a figure at scale 1.0, four of them only without full redundancy, and no verified answer was wrong. **Only the loss of one link and of a site met their targets, in one run each.**
+**Result.** Every row but the planned changes now has a figure at scale 1.0, three of them only without full redundancy, and no verified answer was wrong. **Only the loss of one link and of a site met their targets, in one run each.**
 With both evaluators the others take 2.2 to 3.3 s and reset 0.05 to 0.35% of the queries, but once 8.2 s and 1.3%. A zone that has only one takes up to 23 s, and that state is common, because control sheds second evaluators on this machine.
 
 ## Method
@@ -35,7 +35,7 @@ are unevenly spread. "Degraded" counts the zones, of 16, that had one evaluator 
 | partition | 2 | 3.3 / 38; 8.2 / 396; 3.1 / 66* | 9.7 / 1,815 (4)*; 15.7 / 10,422 (16)* |
 | loss of a node's outgoing packets | 2 | | 9.2 / 3,612 (6); 2.9 / 29 (3)* |
 | loss of one link | 2 | **1.4 / 5** | 3.4 / 2,362 (2)*; 5.6 / 1,081 (3)* |
-| slow node | 2 | | 23.0 / 6,605 (14); 3.3 / 148 (2)*; 22.3 / 4,205 (10)* |
+| slow node | 2 | 3.2 / 30, in [a later run](runs-of-0.7.0.md#faults) | 23.0 / 6,605 (14); 3.3 / 148 (2)*; 22.3 / 4,205 (10)* |
 | slow disk | 2 | 2.2 / 105 | |
 | loss of a site, 30 ms apart | 5 | **3.9 / 31**, in a run whose later delays stayed at 1 to 2.5 s | 14.8 / 10,400 (16) |
 | restart of all nodes | fresh after 15 | | fresh after 35; see below |
