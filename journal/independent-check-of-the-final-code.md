@@ -2,7 +2,7 @@
 
 A model that wrote none of the product's code read the changes of behaviour from 06c48aae to 078991d7, and tested the promises on real processes. It is the first check of this release at the full load.
 Apart from those two runs, up to seven clusters shared 6 vCPUs, so nothing else here says anything about speed or freshness. Each scenario ran once unless it says otherwise. The fleets were seeded, but their timing was not.
-[The scripts](independent-check-of-the-final-code) are beside this entry, except the fuzzer of the Kafka sink.
+[The scripts](independent-check-of-the-final-code) are beside this entry.
 
 ## Findings
 
