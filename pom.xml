@@ -6,7 +6,7 @@
 
   <groupId>com.dellwyn.skyline</groupId>
   <artifactId>skyline</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <description>Continuous probabilistic skyline engine for Dellwyn Freight.</description>
 

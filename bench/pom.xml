@@ -7,7 +7,7 @@
   <parent>
     <groupId>com.dellwyn.skyline</groupId>
     <artifactId>skyline</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>skyline-bench</artifactId>
   <description>Workloads, load driver, oracle, history checker and fault injection.</description>

@@ -7,7 +7,7 @@
   <parent>
     <groupId>com.dellwyn.skyline</groupId>
     <artifactId>skyline</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>skyline-cli</artifactId>
   <description>The command line and the runnable distribution.</description>

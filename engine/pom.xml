@@ -7,7 +7,7 @@
   <parent>
     <groupId>com.dellwyn.skyline</groupId>
     <artifactId>skyline</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>skyline-engine</artifactId>
   <description>Geometry, dominance, certificates, candidates, filters and cuts. No I/O, threads or clocks.</description>

@@ -8,10 +8,16 @@ import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.Snapshots;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
+import com.dellwyn.skyline.server.proto.partition.ClockStatus;
 import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.ExpireHolds;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.HoldCommand;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Redirect;
+import com.dellwyn.skyline.server.proto.partition.Restart;
+import com.dellwyn.skyline.server.proto.partition.RestoreStep;
+import com.dellwyn.skyline.server.proto.partition.RestoredRow;
 import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
@@ -24,22 +30,18 @@ import java.util.zip.GZIPOutputStream;
  * Records random log entries of partition 0, as a released build applies them. Each is a length-delimited RowList: the
  * entry, then the chunks of the snapshot after it.
  *
- * <p>Usage: {@code java -cp 'RELEASE/lib/*' WritePartitionLog.java OUTPUT.gz [REMOVAL_COUNT]}
- *
- * <p>With REMOVAL_COUNT, it instead removes that many trucks and expires their tombstones. Only the last entry then has a
- * snapshot.
+ * <p>Usage: {@code java -cp 'RELEASE/lib/*' WritePartitionLog.java OUTPUT.gz}
  */
 final Random random = new Random(1);
 
 final List<ByteString> ids =
         IntStream.range(0, 5).mapToObj(index -> ByteString.copyFromUtf8("T" + index)).toList();
-// Version 0.2.0 stored the last name, which is not in NFKC.
-final List<String> equipmentNames = List.of("", "e", "ee", "j\u030c");
+final List<String> equipmentNames = List.of("", "e", "ee");
+final List<String> labelNames = List.of("", "acme", "hazmat");
 final List<Partition> partitions = List.of(new Partition(0), new Partition(1));
 final ByteArrayOutputStream recording = new ByteArrayOutputStream();
 long nowMs = 1_700_000_000_000L;
 long updateCount;
-boolean recordsSnapshots = true;
 
 final class Partition implements LedPartition {
     final int number;
@@ -63,17 +65,18 @@ final class Partition implements LedPartition {
     }
 
     Effects applyCommand(Command.Builder command) {
-        long elapsedMs = random.nextInt(40) == 0 ? Duration.ofHours(25).toMillis() : random.nextInt(100);
+        long elapsedMs = random.nextInt(150) == 0 ? Duration.ofHours(25).toMillis() : random.nextInt(100);
         long clockErrorMs = random.nextInt(10) == 0 ? random.nextInt(-600_000, 1_200_000) : 0;
         command.setFormatVersion(Formats.VERSION).setTimeMs(nowMs + clockErrorMs);
+        command.setClockStatus(
+                random.nextInt(12) == 0 ? ClockStatus.CLOCK_STATUS_UNCONFIRMED : ClockStatus.CLOCK_STATUS_CONFIRMED);
         command.setElapsedMs(command.getElapsedMs() + elapsedMs);
         command.setPositionTtlMs(command.hasUpdates() ? 500 : 0);
+        Formats.checkCommand(command.build());
         Effects effects = state.apply(state.getSequence() + 1, command.build());
         if (number == 0) {
             RowList.Builder step = RowList.newBuilder().addRows(command.build().toByteString());
-            if (recordsSnapshots) {
-                Snapshots.captureState(state).get().forEach(chunk -> step.addRows(ByteString.copyFrom(chunk)));
-            }
+            Snapshots.captureState(state).get().forEach(chunk -> step.addRows(ByteString.copyFrom(chunk)));
             try {
                 step.build().writeDelimitedTo(recording);
             } catch (IOException exception) {
@@ -87,6 +90,7 @@ final class Partition implements LedPartition {
         UpdateBatch.Builder batch = UpdateBatch.newBuilder()
                 .setNumber(state.getSequence() + 1)
                 .setFirstPendingNumber(state.getSequence() + 1)
+                .setForbidsGrowth(random.nextInt(30) == 0)
                 .addOperations(operation);
         return applyCommand(Command.newBuilder().setUpdates(UpdateBatches.newBuilder().addBatches(batch)))
                 .getBatchResults()
@@ -103,62 +107,106 @@ final RemotePartitions remotes = new RemotePartitions() {
 };
 
 void main(String[] arguments) throws IOException {
-    if (arguments.length > 1) {
-        expireRemovals(Integer.parseInt(arguments[1]));
-    } else {
-        runRandomSteps();
-    }
+    restoreBackup();
+    runRandomSteps();
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(Path.of(arguments[0])))) {
         recording.writeTo(output);
     }
 }
 
-/** Removes the trucks T0, T1 and so on at the time 10. */
-void expireRemovals(int removalCount) {
-    recordsSnapshots = false;
-    Partition partition = partitions.getFirst();
-    UpdateBatch.Builder batch = UpdateBatch.newBuilder();
-    for (int index = 0; index < removalCount; index++) {
-        Operation.Builder operation = batch.addOperationsBuilder().setTruckId(ByteString.copyFromUtf8("T" + index));
-        operation.addUpdatesBuilder().setRemove(true).setTimeMs(10);
-        operation.getGrantBuilder().setEpoch(1);
+void restoreBackup() {
+    commitRestoreStep(RestoreStep.Kind.LOCK);
+    for (ByteString id : ids) {
+        sendUpdates(id, 0, List.of(createUpdate().build()));
+        sendUpdates(id, 0, List.of(createRestoredRow("restore")));
     }
-    partition.applyCommand(Command.newBuilder().setUpdates(UpdateBatches.newBuilder().addBatches(batch)));
-    Command.Builder idleEntry = Command.newBuilder().setUpdates(UpdateBatches.getDefaultInstance());
-    partition.applyCommand(idleEntry.clone().setElapsedMs(Duration.ofHours(25).toMillis()));
-    new RowCollector(partition, remotes).expireTombstones(1);
-    recordsSnapshots = true;
-    partition.applyCommand(idleEntry);
+    commitRestoreStep(RestoreStep.Kind.FINISH);
+}
+
+void commitRestoreStep(RestoreStep.Kind kind) {
+    RestoreStep.Builder step = RestoreStep.newBuilder().setKind(kind).setRestoreId("restore");
+    step.setWriterWatermarkMs(nowMs - random.nextInt(1_000));
+    if (random.nextBoolean()) {
+        step.setForgottenTimeMs(nowMs - random.nextInt(20));
+    }
+    partitions.forEach(partition -> partition.commitCommand(Command.newBuilder().setRestore(step)));
 }
 
 void runRandomSteps() {
-    for (int step = 0; step < 1_000; step++, nowMs += random.nextInt(2)) {
+    for (int step = 0; step < 2_000; step++, nowMs += random.nextInt(2)) {
         Partition partition = partitions.get(random.nextInt(2));
+        RowCollector collector = new RowCollector(partition, remotes);
         ByteString id = ids.get(random.nextInt(ids.size()));
-        switch (random.nextInt(12)) {
-            case 0 ->
+        switch (random.nextInt(24)) {
+            case 0, 1 ->
                 new HandoffProtocol(partition, remotes)
                         .moveTrucks(1 - partition.number, partition.state.findOwnedTrucks(ids.subList(0, 4)));
-            case 1 -> {
-                new RowCollector(partition, remotes).expireTombstones(2);
-                new RowCollector(partition, remotes).dropPointers(2);
+            case 2, 3 -> {
+                collector.expireTombstones(Duration.ofSeconds(1), 2);
+                collector.dropPointers(2);
             }
-            case 2 -> new RowCollector(partition, remotes).expirePositions(Duration.ofMillis(500), true);
-            default -> sendUpdate(id, partition.number);
+            case 4 -> collector.expirePositions(Duration.ofMillis(500));
+            case 5 -> partition.commitCommand(Command.newBuilder().setExpireHolds(ExpireHolds.getDefaultInstance()));
+            case 6 -> {
+                if (random.nextInt(4) == 0) {
+                    commitRestoreStep(RestoreStep.Kind.PREPARE);
+                }
+                partition.commitCommand(Command.newBuilder().setRestart(Restart.getDefaultInstance()));
+            }
+            case 7, 8 -> sendUpdates(id, partition.number, List.of(createRestoredRow("")));
+            case 9, 10, 11, 12, 13 ->
+                sendUpdates(id, partition.number, List.of(FieldUpdate.newBuilder().setHold(createHold()).build()));
+            default -> sendUpdates(id, partition.number, List.of(createUpdate().build(), createUpdate().build()));
         }
     }
 }
 
-void sendUpdate(ByteString id, int firstOwner) {
+void sendUpdates(ByteString id, int firstOwner, List<FieldUpdate> updates) {
     Operation.Builder operation = Operation.newBuilder().setTruckId(id);
     BatchResult result = partitions
             .get(TruckIds.findDirectory(id, 2))
             .executeOperation(operation.clone().setFirstOwner(firstOwner));
-    operation.addUpdates(createUpdate()).addUpdates(createUpdate());
+    operation.addAllUpdates(updates);
     while (result.getRedirectsCount() > 0) {
         Redirect redirect = result.getRedirects(0);
         result = partitions.get(redirect.getOwner()).executeOperation(operation.setGrant(redirect.getGrant()));
     }
+}
+
+/** A few recent ids recur, so that holds are extended, released, and requested after their end. */
+HoldCommand.Builder createHold() {
+    HoldCommand.Builder hold = HoldCommand.newBuilder()
+            .setHoldId(ByteString.copyFromUtf8("H" + (updateCount / 40 - random.nextInt(2))))
+            .setSubject(ByteString.copyFromUtf8(random.nextInt(6) == 0 ? "other" : "dispatcher"))
+            .setAdmin(random.nextInt(6) == 0)
+            .setRelease(random.nextInt(4) == 0);
+    if (random.nextInt(12) > 0) {
+        hold.setTtlMs(random.nextInt(3_000));
+    }
+    return random.nextInt(6) == 0 ? hold.setMaxPrice(random.nextInt(5_000)) : hold;
+}
+
+FieldUpdate createRestoredRow(String restoreId) {
+    FieldUpdate.Builder update;
+    do {
+        update = createUpdate();
+    } while (!update.hasTimes());
+    RestoredRow.Builder restored = update.clearId()
+            .clearRequiredCarrierId()
+            .getRestoredBuilder()
+            .setRestoreId(restoreId)
+            .setVersion(random.nextInt(5))
+            .setPositionAgeMs(random.nextInt(700));
+    if (random.nextBoolean()) {
+        restored.setPositionAgeTimeMs(nowMs - random.nextInt(300));
+    }
+    if (random.nextInt(4) == 0) {
+        restored.setAssignedAfterMs(update.getTimeMs() - 2);
+    }
+    if (random.nextInt(3) == 0) {
+        restored.setHold(createHold());
+    }
+    return update.setRemove(random.nextInt(6) == 0).build();
 }
 
 FieldUpdate.Builder createUpdate() {
@@ -172,11 +220,12 @@ FieldUpdate.Builder createUpdate() {
                 .setWriterId(random.nextInt(3))
                 .setNumber(number)
                 .setFirstPendingNumber(Math.max(0, number - random.nextInt(4))));
-        if (random.nextBoolean()) {
-            update.getIdBuilder().setFirstSentAtMs(nowMs + Duration.ofHours(random.nextInt(-15, 15)).toMillis());
-        }
+        update.getIdBuilder().setFirstSentAtMs(nowMs + (random.nextInt(4) == 0 ? random.nextInt(-900_000, 900_000) : 0));
     }
-    if (random.nextInt(4) == 0) {
+    if (random.nextInt(12) == 0) {
+        update.setRequiredCarrierId("acme");
+    }
+    if (random.nextInt(8) == 0) {
         return update.setRemove(true);
     }
     int fieldMask = random.nextInt(3) == 0 ? 15 + 16 * random.nextInt(4) : random.nextInt(1, 64);
@@ -198,19 +247,21 @@ FieldUpdate.Builder createUpdate() {
         update.setEquipment(ByteString.copyFromUtf8(equipmentNames.get(random.nextInt(equipmentNames.size()))));
     }
     if ((fieldMask & 32) != 0) {
-        update.setAvailable(random.nextBoolean());
+        update.setAvailable(random.nextInt(4) > 0);
+    }
+    if (random.nextInt(4) == 0) {
+        update.setCarrierId(labelNames.get(random.nextInt(labelNames.size())));
+    }
+    if (random.nextInt(4) == 0) {
+        update.getTagsBuilder().addAllNames(labelNames.subList(1, random.nextInt(1, 4)));
     }
     if (update.hasTimeMs() && random.nextInt(4) == 0) {
         update.setTimeMs(update.getTimeMs() + (random.nextInt(8) == 0 ? 900_000 : 0));
         UpdateTimes.Builder times = update.getTimesBuilder()
                 .setFullUpdateMs(random.nextBoolean() ? update.getTimeMs() - 3 : -1)
                 .setRemovalMs(random.nextBoolean() ? update.getTimeMs() - 4 : -1)
-                .setRemovalExpired(random.nextInt(4) == 0)
-                .setLoweredMs(random.nextInt(4) == 0 ? nowMs + random.nextInt(1_200_000) : 0);
-        if (random.nextInt(8) == 0) {
-            times.setUpperBoundMs(update.getTimeMs());
-        }
-        random.longs(6, 0, 4).forEach(offsetMs -> times.addFieldMs(update.getTimeMs() - offsetMs));
+                .setRemovalExpired(random.nextInt(4) == 0);
+        random.longs(8, 0, 4).forEach(offsetMs -> times.addFieldMs(update.getTimeMs() - offsetMs));
     }
     return update;
 }

@@ -58,6 +58,8 @@ def write_trucks(url: str, prefix: str) -> None:
         create_truck(f"{prefix}-7", 5, 6),
         create_update(f"{prefix}-8", 5, available=False),
         create_update(f"{prefix}-incomplete", 5, rating=4, fixes=position),
+        create_truck(f"{prefix}-held", 0, 4) | {"carrier_id": "acme", "tags": ["hazmat", "liftgate"]},
+        create_truck(f"{prefix}-released", 0, 5),
         create_truck(f"{prefix}-expired", 0, 0) | {"expired": True},
         create_truck(f"{prefix}-restored", 9, 1)
         | {"field_times_ms": {"rating": TIME_MS + 7, "full_update": TIME_MS + 5, "removal": TIME_MS + 3}},
@@ -67,6 +69,9 @@ def write_trucks(url: str, prefix: str) -> None:
         if update["truck_id"] in (f"{prefix}-6", f"{prefix}-7") and update["observed_at_ms"] > TIME_MS:
             while call_api(f"{url}/v1/trucks/{update['truck_id']}")["partition"] == result["partition"]:
                 time.sleep(0.2)
+    call_api(f"{url}/v1/holds", {"truck_id": f"{prefix}-held", "hold_id": "open"})
+    for path in ("holds", "holds/release"):
+        call_api(f"{url}/v1/{path}", {"truck_id": f"{prefix}-released", "hold_id": "ended"})
 
 
 def force_snapshots(url: str, directory: Path) -> None:
@@ -75,6 +80,14 @@ def force_snapshots(url: str, directory: Path) -> None:
         updates = [create_truck(f"filler-{index}", 0, index, 32) for index in range(PARTITION_COUNT)]
         call_api(f"{url}/v1/updates", {"updates": updates * 1000})
         time.sleep(0.5)
+
+
+def disable_expiry(directory: Path) -> None:
+    """Keeps the positions with the fixed TIME_MS from expiring on arrival."""
+    for file in directory.glob("node-*.json"):
+        settings = json.loads(file.read_text())
+        settings.setdefault("policy", {})["position_ttl_seconds"] = 0
+        file.write_text(json.dumps(settings))
 
 
 def is_truck(update: Json) -> bool:
@@ -108,6 +121,9 @@ def main(launcher: str, output_file: str, *start_options: str) -> None:
         start_command = [launcher, "cluster", "start", *options, *start_options]
         subprocess.run([*start_command, "--partitions", str(PARTITION_COUNT)], check=True)
         try:
+            subprocess.run([launcher, "cluster", "stop", *options], check=True)
+            disable_expiry(directory)
+            subprocess.run(start_command, check=True)
             url = json.loads((directory / "cluster.json").read_text())["nodes"][0]["url"]
             write_trucks(url, "snapshot")
             force_snapshots(url, directory)

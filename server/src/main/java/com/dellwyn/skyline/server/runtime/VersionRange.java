@@ -5,8 +5,11 @@ package com.dellwyn.skyline.server.runtime;
  * uses those of its active version. See docs/dev/versions.md.
  */
 public record VersionRange(int min, int max) {
+    /** Added by release 0.8.0. A rule or message that 0.7.0 lacks applies only from this version on. */
+    public static final int VERSION_8 = 8;
+
     /** Those of this build. */
-    public static final VersionRange BUILD = new VersionRange(7, 7);
+    public static final VersionRange BUILD = new VersionRange(7, VERSION_8);
 
     public boolean contains(int version) {
         return min <= version && version <= max;

@@ -1,12 +1,14 @@
 package com.dellwyn.skyline.server.launch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.HoldRequest;
 import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
@@ -41,7 +43,7 @@ final class GoldenClusterTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {FIRST_RELEASE, "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
+    @ValueSource(strings = {FIRST_RELEASE, "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"})
     void opensTheDirectoriesWholeAndContinuesOnThem(String release) throws IOException {
         JsonNode responses = extractArchive(release);
         boolean isFirstRelease = release.equals(FIRST_RELEASE);
@@ -62,6 +64,13 @@ final class GoldenClusterTest {
                             settings -> settings.setClusterName(
                                             responses.get("cluster_name").asText())
                                     .putAllPeerAddressOverrides(peerAddresses)));
+            if (release.equals("0.7.0")) {
+                // As in the recording, whose positions were old on arrival.
+                peerAddresses
+                        .keySet()
+                        .forEach(nodeId -> fixture.cluster.updateSettings(
+                                nodeId, settings -> settings.getPolicyBuilder().setPositionTtlSeconds(0)));
+            }
             fixture.cluster.startStoppedNodes();
             try (SkylineClient client = fixture.openClient()) {
                 assertReadsAndFeedsEqual(responses, client);
@@ -69,6 +78,9 @@ final class GoldenClusterTest {
                 assertAnswerEquals(responses, client);
                 for (String prefix : List.of("snapshot-", "log-")) {
                     assertStoredTimesDecideUpdates(prefix, client, isFirstRelease);
+                    if (release.equals("0.7.0")) {
+                        assertStoredHoldsDecideRequests(prefix, client);
+                    }
                 }
             }
         }
@@ -168,6 +180,16 @@ final class GoldenClusterTest {
         assertThat(client.getTruck(prefix + "2")).isPresent();
         assertThat(client.getTruck(prefix + "0")).isEmpty();
         assertThat(client.getTruck(prefix + "6").orElseThrow().getVersion()).isEqualTo(3);
+    }
+
+    private static void assertStoredHoldsDecideRequests(String prefix, SkylineClient client) {
+        HoldRequest.Builder request = HoldRequest.newBuilder().setHoldId("ended");
+        assertThatThrownBy(() ->
+                        client.holdTruck(request.setTruckId(prefix + "held").build()))
+                .hasMessageContaining("held");
+        assertThatThrownBy(() ->
+                        client.holdTruck(request.setTruckId(prefix + "released").build()))
+                .hasMessageContaining("was released");
     }
 
     /** Version 0.1.0 did not have the field. */

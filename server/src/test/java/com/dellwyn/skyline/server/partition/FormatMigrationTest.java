@@ -6,7 +6,6 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.partition.handoff.RowCollector;
 import com.dellwyn.skyline.server.partition.migration.Migration;
-import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.partition.state.RowRange;
@@ -20,6 +19,7 @@ import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -76,8 +76,27 @@ class FormatMigrationTest {
                 .containsAll(EnumSet.range(StepCase.UPDATES, lastStep));
     }
 
+    /** Nodes of 0.7.0 apply the same entries and install these snapshots until the upgrade is finalized. */
+    @Test
+    void entriesOfFormatSevenGiveTheSnapshotBytesOfTheirRelease() throws IOException {
+        List<Step> steps = readSteps("0.7.0");
+        PartitionState state = Migration.createState(0);
+        for (Step step : steps) {
+            state.apply(state.getSequence() + 1, step.command());
+
+            assertThat(List.of(captureChunks(state), captureChunks(Migration.restoreState(0, step.snapshot()))))
+                    .as("entry %d", state.getSequence())
+                    .containsOnly(
+                            step.snapshot().stream().map(ByteString::copyFrom).toList());
+        }
+        assertThat(steps)
+                .extracting(step -> step.command().getStepCase())
+                .containsAll(EnumSet.range(StepCase.UPDATES, StepCase.RESTART))
+                .contains(StepCase.RESTORE, StepCase.EXPIRE_HOLDS);
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"})
     void upgradeAfterAnyEntryKeepsEveryRowAndEveryRememberedRemoval(String release) throws IOException {
         for (Step step : readSteps(release)) {
             PartitionState state = Migration.restoreState(0, step.snapshot());
@@ -183,7 +202,7 @@ class FormatMigrationTest {
         state.apply(
                 state.getSequence() + 1,
                 Command.newBuilder()
-                        .setFormatVersion(Formats.VERSION)
+                        .setFormatVersion(VersionRange.BUILD.max())
                         .setElapsedMs(elapsedMs)
                         .setUpdates(UpdateBatches.getDefaultInstance())
                         .build());
@@ -196,7 +215,8 @@ class FormatMigrationTest {
     /** Returns the removal times that new registrations would give the recorded trucks that have no row anywhere. */
     private static Map<ByteString, Long> findFreedRemovals(PartitionState state) {
         List<byte[]> chunks = Snapshots.captureState(state).get();
-        int formatVersion = Snapshots.parseHeader(0, chunks, Formats.VERSION).getFormatVersion();
+        int formatVersion =
+                Snapshots.parseHeader(0, chunks, VersionRange.BUILD.max()).getFormatVersion();
         SimulatedPartition copy = new SimulatedPartition(0);
         copy.state = Migration.restoreState(0, chunks);
         copy.formatVersion = formatVersion;

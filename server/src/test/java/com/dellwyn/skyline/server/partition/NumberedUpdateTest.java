@@ -241,7 +241,7 @@ class NumberedUpdateTest {
                 .isEqualTo(Outcome.SEND_TIME_REFUSED);
         // A freed row does not make the later attempts of its writer fail. The upgrade refuses all earlier ones.
         assertThat(applyUpdate(target, "C", 1, 50, 0))
-                .isEqualTo(formatVersion == Formats.VERSION ? Outcome.APPLIED : Outcome.SEND_TIME_REFUSED);
+                .isEqualTo(formatVersion >= Formats.VERSION ? Outcome.APPLIED : Outcome.SEND_TIME_REFUSED);
     }
 
     @ParameterizedTest

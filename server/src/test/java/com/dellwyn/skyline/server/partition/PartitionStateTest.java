@@ -129,13 +129,13 @@ class PartitionStateTest {
     @Test
     void newerFormatVersionIsRefused() {
         byte[] entry =
-                createCreations(1, 1).toBuilder().setFormatVersion(8).build().toByteArray();
-        byte[] header = SnapshotHeader.newBuilder().setFormatVersion(8).build().toByteArray();
+                createCreations(1, 1).toBuilder().setFormatVersion(9).build().toByteArray();
+        byte[] header = SnapshotHeader.newBuilder().setFormatVersion(9).build().toByteArray();
 
         assertThatThrownBy(() -> Migration.parseCommand(entry))
-                .hasMessage("log entry has format_version 8, but this build reads 1 to 7");
+                .hasMessage("log entry has format_version 9, but this build reads 1 to 8");
         assertThatThrownBy(() -> Migration.restoreState(0, List.of(header)))
-                .hasMessage("snapshot has format_version 8, but this build reads 1 to 7");
+                .hasMessage("snapshot has format_version 9, but this build reads 1 to 8");
     }
 
     @Test

@@ -7,12 +7,12 @@ import com.dellwyn.skyline.server.partition.export.ExportCut;
 import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
 import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
-import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.ExportRows;
 import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.time.Duration;
@@ -81,7 +81,7 @@ final class SimulatedFleet implements RemotePartitions {
     void upgradePartitions() {
         deliveries.clear();
         for (SimulatedPartition partition : partitions) {
-            partition.formatVersion = Formats.VERSION;
+            partition.formatVersion = VersionRange.BUILD.max();
             partition.advanceAge(Duration.ZERO);
         }
     }

@@ -6,7 +6,6 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
 import com.dellwyn.skyline.server.partition.migration.Migration;
 import com.dellwyn.skyline.server.partition.state.Effects;
-import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.RowRange;
 import com.dellwyn.skyline.server.partition.state.Rows;
@@ -19,6 +18,7 @@ import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,7 +45,7 @@ final class SimulatedPartition implements LedPartition {
 
     PartitionState state;
     long nowMs;
-    int formatVersion = Formats.VERSION;
+    int formatVersion = VersionRange.BUILD.max();
 
     private final int partition;
     private final Map<Integer, byte[]> recordsBySlot = new HashMap<>();

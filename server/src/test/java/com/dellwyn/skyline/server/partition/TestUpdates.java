@@ -6,7 +6,6 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
@@ -14,6 +13,7 @@ import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -45,7 +45,7 @@ public final class TestUpdates {
                     case "isLinkDue", "isGrowing" -> false;
                     case "checkPartitionKnown" -> null;
                     case "getNodeCount" -> 3;
-                    case "getActiveVersion" -> Formats.VERSION;
+                    case "getActiveVersion" -> VersionRange.BUILD.max();
                     case "getClusterId" -> "test-cluster";
                     case "getReplicaNodeIds" -> placement.get((int) arguments[0]);
                     case "findRegion" -> {

@@ -15,7 +15,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rules of the format that this release writes.
+ * The rules of the formats that this release writes.
  *
  * <p>Invariant: a row's send time is at least the {@code first_sent_at_ms} of every update of its truck that was executed
  * above the watermark of {@link Writers}. When a row is freed, its directory's grants carry both to the truck's next owner. So
@@ -203,9 +203,7 @@ public final class CurrentRules implements FormatRules {
 
     @Override
     public void saveTo(SnapshotHeader.Builder header) {
-        header.setFormatVersion(Math.max(Formats.VERSION, state.getRestarts().getFormatVersion()))
-                .getSendTimesBuilder()
-                .setHighestClockMs(highestClockMs);
+        header.setFormatVersion(state.getFormatVersion()).getSendTimesBuilder().setHighestClockMs(highestClockMs);
         HashedRemovals.saveTimes(hashedRemovals.timesMsByHash(), header.getDirectoryBuilder());
     }
 

@@ -60,6 +60,7 @@ public final class PartitionState {
     /** Applies a command that {@link Formats#checkCommand} accepts. */
     public Effects apply(long index, Command command) {
         sequence = index;
+        restarts.setFormatVersion(command.getFormatVersion());
         writers.pruneIfDue(ageMs, ageMs + command.getElapsedMs());
         ageMs += command.getElapsedMs();
         rules = rules.startEntry(command, ageMs - command.getElapsedMs());
@@ -155,6 +156,11 @@ public final class PartitionState {
     /** Returns the index of the last applied command. */
     public long getSequence() {
         return sequence;
+    }
+
+    /** Returns the format of the entry that is being applied, or else of the last one. It decides which rules apply. */
+    public int getFormatVersion() {
+        return restarts.getFormatVersion();
     }
 
     /** Returns a replicated clock that never runs faster than real time, whatever the nodes' wall clocks do. */

@@ -74,7 +74,6 @@ public final class Restarts {
                     Math.max(0, unskippedMs + command.getTimeMs() - lastEntryTimeMs - (sequence - previousSequence));
         }
         lastEntryTimeMs = command.getTimeMs();
-        formatVersion = command.getFormatVersion();
         if (!command.hasRestart()) {
             return sequence;
         }
@@ -172,6 +171,10 @@ public final class Restarts {
     /** Returns whether {@code partition}, which is this one, is repairing and has not fenced all others yet. */
     public boolean isFencing(int partition) {
         return getRepairSequence() > getFencedSequence(partition);
+    }
+
+    void setFormatVersion(int formatVersion) {
+        this.formatVersion = formatVersion;
     }
 
     /** Returns false if {@code peer} was already fenced at {@code sequence} or later. */
