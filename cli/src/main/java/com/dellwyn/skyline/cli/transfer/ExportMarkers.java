@@ -1,16 +1,18 @@
 package com.dellwyn.skyline.cli.transfer;
 
+import com.dellwyn.skyline.server.gateway.json.ExportEncoder;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * Checks that a JSON Lines export of versions 0.3.0 to 0.6.0 has all its lines. Those marked each line as the last or not, with
- * white space before the closing brace. From 0.4.0 on, the last marker follows the number of lines in binary, with a space
- * for 0 and a tab for 1. Not thread-safe.
+ * Checks that a JSON Lines export has all its lines, by the markers of {@link ExportEncoder}. Versions 0.3.0 to 0.6.0 wrote
+ * other suffixes, and 0.3.0 no number of lines. Not thread-safe.
  */
 final class ExportMarkers {
-    private static final String CONTINUATION_SUFFIX = " \t}";
-    private static final String END_SUFFIX = "\t }";
+    private static final String LEGACY_CONTINUATION_SUFFIX = " \t}";
+    private static final String LEGACY_END_SUFFIX = "\t }";
+    private static final String FILTER_ADVICE =
+            "; if you have selected its lines yourself, pass them through 'jq -c .'";
     private static final int MAX_COUNT_BITS = 40;
     private static final Pattern CUT_LINE = Pattern.compile("\\{\"cut\":\\[[0-9,]*+](?: \t)?+}");
 
@@ -24,14 +26,23 @@ final class ExportMarkers {
     }
 
     static boolean isMarked(String line) {
-        return line.endsWith(CONTINUATION_SUFFIX) || line.endsWith(END_SUFFIX);
+        return line.endsWith(LEGACY_CONTINUATION_SUFFIX)
+                || line.endsWith(LEGACY_END_SUFFIX)
+                || hasSuffix(line, ExportEncoder.CONTINUATION_SUFFIX)
+                || hasSuffix(line, ExportEncoder.END_SUFFIX);
+    }
+
+    /** A line whose {@code field_times_ms} has been deleted is an ordinary update. */
+    private static boolean hasSuffix(String line, String suffix) {
+        return line.endsWith(suffix) && line.contains("\"field_times_ms\"");
     }
 
     void addLine(String line) {
         markedLineCount += isMarked(line) ? 1 : 0;
-        if (line.endsWith(END_SUFFIX)) {
+        boolean isLegacyEnd = line.endsWith(LEGACY_END_SUFFIX);
+        if (isLegacyEnd || hasSuffix(line, ExportEncoder.END_SUFFIX)) {
             hasEnd = true;
-            expectedLineCount += parseLineCount(line);
+            expectedLineCount += parseLineCount(line, isLegacyEnd ? LEGACY_END_SUFFIX : ExportEncoder.END_SUFFIX);
         }
     }
 
@@ -41,19 +52,20 @@ final class ExportMarkers {
 
     Optional<String> findError() {
         if (markedLineCount > 0 && !hasEnd) {
-            return Optional.of("the file is an export that lacks its last line, so it holds only part of the fleet");
+            return Optional.of("the file is an export that lacks its last line, so it holds only part of the fleet"
+                    + FILTER_ADVICE);
         }
         if (hasLineCount() && markedLineCount != expectedLineCount) {
-            return Optional.of("the file has %,d lines of an export, but its last line counts %,d"
-                    .formatted(markedLineCount, expectedLineCount));
+            return Optional.of("the file has %,d lines of an export, but its last line counts %,d%s"
+                    .formatted(markedLineCount, expectedLineCount, FILTER_ADVICE));
         }
         return Optional.empty();
     }
 
     /** Returns 0 for a line of version 0.3.0. */
-    private static long parseLineCount(String lastLine) {
+    private static long parseLineCount(String lastLine, String suffix) {
         long count = 0;
-        int index = lastLine.length() - END_SUFFIX.length() - 1;
+        int index = lastLine.length() - suffix.length() - 1;
         for (int bit = 0; bit < MAX_COUNT_BITS && index >= 0; bit++, index--) {
             if (lastLine.charAt(index) == '\t') {
                 count |= 1L << bit;

@@ -5,8 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
-import com.dellwyn.skyline.server.gateway.json.JsonWriter;
-import com.google.common.collect.Iterables;
+import com.dellwyn.skyline.server.gateway.json.ExportEncoder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -19,6 +18,7 @@ final class FleetWriter {
 
     private final FileFormat format;
     private final OutputStream output;
+    private final ExportEncoder encoder = new ExportEncoder();
     private final StringBuilder text = new StringBuilder();
 
     FleetWriter(FileFormat format, OutputStream output) {
@@ -30,7 +30,7 @@ final class FleetWriter {
     /** The first call also writes the header. */
     void writePage(ExportPage page) throws IOException {
         if (format == FileFormat.JSONL) {
-            output.write(JsonWriter.encodeLines(Iterables.concat(page.getTrucksList(), page.getAbsentTrucksList())));
+            output.write(encoder.encodePage(page));
             return;
         }
         for (Update truck : page.getTrucksList()) {

@@ -16,12 +16,12 @@ import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.gateway.admission.PageReadQueue;
 import com.dellwyn.skyline.server.gateway.admission.RequestAdmission;
 import com.dellwyn.skyline.server.gateway.admission.RequestBudget;
+import com.dellwyn.skyline.server.gateway.json.ExportEncoder;
 import com.dellwyn.skyline.server.gateway.json.JsonWriter;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.router.Fleet;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Iterables;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpData;
@@ -208,6 +208,7 @@ final class HttpApi {
         context.clearRequestTimeout();
         HttpResponseWriter response = HttpResponse.streaming();
         AtomicBoolean isStarted = new AtomicBoolean();
+        ExportEncoder encoder = new ExportEncoder();
         var _ = ExportPump.copyPages(fleet::openExport, pageReads, workers, page -> {
                     if (!isStarted.getAndSet(true)) {
                         response.write(createExportHeaders(page, hasCutInBody));
@@ -215,9 +216,7 @@ final class HttpApi {
                             response.write(HttpData.ofUtf8("{\"cut\":[" + formatCut(page) + "]}\n"));
                         }
                     }
-                    byte[] lines =
-                            JsonWriter.encodeLines(Iterables.concat(page.getTrucksList(), page.getAbsentTrucksList()));
-                    response.write(HttpData.wrap(lines));
+                    response.write(HttpData.wrap(encoder.encodePage(page)));
                     return response.whenConsumed();
                 })
                 .whenComplete((_, failure) -> {

@@ -203,7 +203,7 @@ class HttpApiTest {
     @Test
     void exportsJsonLinesAndNeverTruncatesSilently() throws Exception {
         HttpResponse<String> response = fixture.sendRequest("/v1/export", null);
-        assertThat(response.body().lines()).hasSize(3).endsWith("{\"truck_id\":\"T2\",\"remove\":false}");
+        assertThat(response.body().lines()).hasSize(3).endsWith("{\"truck_id\":\"T2\",\"remove\":false\t\t\t\t\t}");
         assertThat(response.headers().firstValue("skyline-cut")).contains("0,7");
 
         HttpResponse<String> withCutLine = fixture.sendRequest("/v1/export?cut=body", null);
