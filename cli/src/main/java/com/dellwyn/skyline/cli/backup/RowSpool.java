@@ -25,6 +25,9 @@ import java.util.stream.Stream;
 final class RowSpool implements Closeable {
     private static final int PAGE_ROW_COUNT = 1_000;
 
+    /** A page ends with the row that reaches this size. Proxies commonly limit a request to 1 MiB. */
+    private static final int PAGE_BYTES = 256 << 10;
+
     private final Path directory =
             Path.of(Objects.requireNonNullElse(System.getenv("TMPDIR"), System.getProperty("java.io.tmpdir")));
     private final FileChannel file;
@@ -32,6 +35,7 @@ final class RowSpool implements Closeable {
     private final Rows.Builder page = Rows.newBuilder();
     private final List<Integer> pageLengths = new ArrayList<>();
     private long rowCount;
+    private int pageByteCount;
 
     RowSpool() throws IOException {
         file = FileChannel.open(
@@ -43,7 +47,8 @@ final class RowSpool implements Closeable {
 
     void addRow(TruckRow row) {
         rowCount++;
-        if (page.addRows(row).getRowsCount() == PAGE_ROW_COUNT) {
+        pageByteCount += row.getSerializedSize();
+        if (page.addRows(row).getRowsCount() == PAGE_ROW_COUNT || pageByteCount >= PAGE_BYTES) {
             writePage();
         }
     }
@@ -80,6 +85,7 @@ final class RowSpool implements Closeable {
     private void writePage() {
         byte[] bytes = page.build().toByteArray();
         page.clear();
+        pageByteCount = 0;
         checksum.putBytes(bytes);
         pageLengths.add(bytes.length);
         try {

@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -59,6 +60,22 @@ final class RestorerTest {
                                 all.getFirst().hasBegin() && all.getLast().hasFinish())
                         .isTrue());
         assertThat(messages.toString()).doesNotContain("Note");
+    }
+
+    @Test
+    void requestsWithLargeRowsStayBelowOneMebibyte() throws IOException {
+        List<TruckRow> rows = createRows(2_000).stream()
+                .map(row -> row.toBuilder()
+                        .setUpdate(row.getUpdate().toBuilder()
+                                .addAllFixes(
+                                        Collections.nCopies(31, row.getUpdate().getFixes(0)))
+                                .setCarrierId("c".repeat(30))
+                                .setEquipment("e".repeat(30)))
+                        .build())
+                .toList();
+
+        assertThat(restoreBytes(writeBackup("backup.jsonl", rows))).hasSameSizeAs(rows);
+        assertThat(requests).map(RestoreRequest::getSerializedSize).allMatch(size -> size < 1 << 20);
     }
 
     @Test
