@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
@@ -127,6 +128,13 @@ public final class Observation {
 
     long getSilenceMs(int nodeId) {
         return nowMs - Math.max(startMs, receiveTimesMs.getOrDefault(nodeId, startMs));
+    }
+
+    /** Returns whether a member of {@code state} may be running, although a new leader has no report from it yet. */
+    public boolean awaitsFirstReports(ClusterState state) {
+        return state.getMembersList().stream()
+                .map(Member::getNodeId)
+                .anyMatch(nodeId -> findReport(nodeId).isEmpty() && !hasTimedOut(nodeId));
     }
 
     boolean hasTimedOut(int nodeId) {

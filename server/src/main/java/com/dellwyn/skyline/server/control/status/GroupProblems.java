@@ -30,16 +30,20 @@ public final class GroupProblems {
 
     private final Observation observation;
     private final int firstNewPartition;
+
+    /** While this holds, a missing report does not show that a node is down, or that a group has no leader. */
+    private final boolean awaitsFirstReports;
+
     private final Map<String, SortedSet<Integer>> groupIdsByProblem = new LinkedHashMap<>();
 
-    private GroupProblems(Observation observation, int firstNewPartition) {
-        this.firstNewPartition = firstNewPartition;
+    private GroupProblems(ClusterState state, Observation observation) {
+        firstNewPartition = state.hasGrowth() ? StateView.getRegionCount(state) : Integer.MAX_VALUE;
+        awaitsFirstReports = observation.awaitsFirstReports(state);
         this.observation = observation;
     }
 
     static List<String> describeProblems(ClusterState state, Observation observation) {
-        GroupProblems problems =
-                new GroupProblems(observation, state.hasGrowth() ? StateView.getRegionCount(state) : Integer.MAX_VALUE);
+        GroupProblems problems = new GroupProblems(state, observation);
         for (Member member : state.getMembersList()) {
             // A stalled disk also stops the node's reports, and a sole control replica cannot commit its own failure.
             problems.inspectStorage(observation
@@ -149,8 +153,12 @@ public final class GroupProblems {
 
     /** A group with a leader removes a lost voter itself, and a node that still reports is not lost. */
     private boolean mayNeedRecovery(ReplicaReport replica) {
-        return observation.findLeader(replica.getGroupId()).isEmpty()
+        return lacksLeader(replica.getGroupId())
                 && replica.getAwaitedNodeIdsList().stream().allMatch(this::isNodeDown);
+    }
+
+    private boolean lacksLeader(int groupId) {
+        return !awaitsFirstReports && observation.findLeader(groupId).isEmpty();
     }
 
     private void inspectGroup(GroupPlacement group) {
@@ -159,7 +167,7 @@ public final class GroupProblems {
                 .filter(nodeId -> observation.findReport(nodeId).isEmpty())
                 .sorted()
                 .toList();
-        if (observation.findLeader(group.getGroupId()).isEmpty() && 2 * downIds.size() >= voterIds.size()) {
+        if (lacksLeader(group.getGroupId()) && 2 * downIds.size() >= voterIds.size()) {
             addProblem(
                     group.getGroupId(),
                     "There is no majority without %s. Start or reconnect it. If it is gone for good, %s"

@@ -80,7 +80,9 @@ public final class ReportExchange extends ReportsGrpc.ReportsImplBase {
                         .filter(Objects::nonNull)
                         .map(latest -> new ReceivedReport(latest.getReport(), startMs - latest.getAgeMs(), startMs))
                         .toList();
-        return new Observation(runtime.getMonotonicMs(), startMs, state.getMembersCount(), reports);
+        // Every member has been asked, so one without a report counts as timed out.
+        long silenceStartMs = startMs - Observation.computeFailureTimeoutMs(state.getMembersCount());
+        return new Observation(runtime.getMonotonicMs(), silenceStartMs, state.getMembersCount(), reports);
     }
 
     private static StatusResponse buildStatus(ClusterState state, Observation observation) {

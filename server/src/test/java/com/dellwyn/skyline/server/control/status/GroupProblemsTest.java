@@ -61,6 +61,21 @@ final class GroupProblemsTest {
                 .isEqualTo(isAwaiting);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4999, false", "5000, true"})
+    void newControlLeaderAdvisesRecoveryOnlyAfterTheFailureTimeout(long leadershipMs, boolean isAdvised) {
+        var group = GroupPlacement.newBuilder().addAllTargetNodeIds(List.of(1, 2, 3));
+        var state = ClusterState.newBuilder().setControlGroup(group).addPartitions(group);
+        group.getTargetNodeIdsList().forEach(nodeId -> state.addMembersBuilder().setNodeId(nodeId));
+        var report = createReport(1, ReplicaReport.newBuilder().addAwaitedNodeIds(3));
+
+        List<String> problems =
+                GroupProblems.describeProblems(state.build(), new Observation(0, -leadershipMs, 3, List.of(report)));
+
+        assertThat(problems.stream().anyMatch(problem -> problem.contains("skyline recover")))
+                .isEqualTo(isAdvised);
+    }
+
     private static Observation.ReceivedReport createReport(int nodeId, ReplicaReport.Builder replica) {
         var report = NodeReport.newBuilder().addReplicas(replica);
         report.getMemberBuilder().setNodeId(nodeId);
