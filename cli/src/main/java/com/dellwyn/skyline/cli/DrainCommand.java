@@ -61,6 +61,9 @@ final class DrainCommand extends ClientCommand {
         if (status.getControlReplicasList().contains(nodeId)) {
             lines.add("The control replica remains.");
         }
+        if (status.getTargetPartitionCount() > status.getPartitionsCount()) {
+            lines.add("Partitions are being created, and may have replicas on the node.");
+        }
         if (!status.hasControlLeader()) {
             lines.add("Control has no leader, so the placement is unconfirmed.");
         }

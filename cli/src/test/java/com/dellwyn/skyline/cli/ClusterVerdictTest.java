@@ -30,6 +30,13 @@ final class ClusterVerdictTest {
     }
 
     @Test
+    void drainWaitsForPartitionsThatTheStatusDoesNotListYet() {
+        assertThat(DrainCommand.describeRemainingWork(
+                        STATUS.toBuilder().setTargetPartitionCount(2).build(), 4))
+                .isPresent();
+    }
+
+    @Test
     void statusFailsForAProblemAlthoughEveryNodeIsUp() {
         StatusCommand.requireHealthy(STATUS);
 
