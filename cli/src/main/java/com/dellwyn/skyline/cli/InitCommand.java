@@ -14,7 +14,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "init",
         description = "Create a cluster, once, from running empty nodes.",
-        footer = "%nEvery seed must run, and none may belong to a cluster. An interrupted run can be repeated.")
+        footer = "%nEvery seed must run. The command can be repeated, and changes nothing if the cluster exists.")
 final class InitCommand implements Runnable {
     @Spec
     CommandSpec spec = CommandSpec.create();
@@ -41,11 +41,14 @@ final class InitCommand implements Runnable {
                 out.printf("Node %d serves as a cluster of one node.%n", config.getNodeId());
             } else {
                 ClusterInitializer initializer = session.createInitializer(List.of());
-                runner.repeatAttempt(initializer::advanceCreation);
+                runner.repeatAttempt(initializer::advanceInitialization);
                 int nodeCount = initializer.getMemberCount();
                 out.printf(
-                        "Created cluster id %s with %s.%n",
-                        initializer.getClusterId(), nodeCount == 1 ? "one node. It cannot grow" : nodeCount + " nodes");
+                        initializer.hasFoundExistingCluster()
+                                ? "Nothing was changed: cluster id %s already exists with %s.%n"
+                                : "Created cluster id %s with %s.%n",
+                        initializer.getClusterId(),
+                        nodeCount == 1 ? "one node. It cannot grow" : nodeCount + " nodes");
             }
         }
     }

@@ -32,8 +32,8 @@ final class SecureNodeIT {
                             .stdout())
                     .contains("Created cluster id", "one node");
             Program.Result repeated = runCommand(distribution, "init --config " + config);
-            assertThat(repeated.exitCode()).isEqualTo(1);
-            assertThat(repeated.stderr()).contains("Node 1 already belongs to cluster id");
+            assertThat(repeated.exitCode()).isZero();
+            assertThat(repeated.stdout()).startsWith("Nothing was changed: cluster id");
             String importCommand = "import examples/fleet.csv" + trusting + " --token-file secrets/";
             assertThat(runCommand(distribution, importCommand + "write.token").stdout())
                     .startsWith("4 applied");

@@ -2,6 +2,8 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.AddPartitionsRequest;
+import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
@@ -94,6 +96,30 @@ final class ClusterGrowthTest {
             operator.waitUntilReady(List.of(1, 2, 3, 4, 5));
             operator.waitUntil("three replicas", () -> operator.cluster.findPendingWork() == null);
             assertThat(operator.exportFleet(4)).hasSameElementsAs(fleet);
+        });
+    }
+
+    @Test
+    void nodeThatHasMissedAGrowthStartsWithTheNewPartitionCount() {
+        OperatedCluster.runSeeds(4, operator -> {
+            operator.cluster.start();
+            operator.storeFleet(1);
+            operator.killNodes(List.of(4));
+            operator.runFor(8);
+            var request = AddPartitionsRequest.newBuilder().setPartitionCount(3).build();
+            assertThat(operator.sendRequest(1, SkylineGrpc.getAddPartitionsMethod(), request))
+                    .isPresent();
+
+            operator.cluster.editSettings(settings -> settings.setPartitionCount(3));
+            operator.startNodes(List.of(4));
+            operator.waitUntilReady(List.of(4));
+
+            operator.killNodes(List.of(4));
+            operator.cluster.editSettings(settings -> settings.setPartitionCount(5));
+            CompletableFuture<String> exit = operator.cluster.expectExit(4);
+            operator.startNodes(List.of(4));
+            operator.runFor(5);
+            assertThat(exit.getNow("")).contains("partition_count is 5");
         });
     }
 

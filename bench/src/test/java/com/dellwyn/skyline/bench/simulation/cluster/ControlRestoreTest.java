@@ -212,6 +212,25 @@ final class ControlRestoreTest {
     }
 
     @Test
+    void laterNodeExitsIfItReachesTheRestoredNodesOnlyAfterAMinute() {
+        OperatedCluster.runSeeds(6, operator -> {
+            operator.setRoles(List.of(7), Roles.CONTROL);
+            rollBackSeparateRoles(operator, List.of(7), List.of(1));
+            operator.startNodes(ALL_SEED_IDS);
+            operator.waitUntilReady(ALL_SEED_IDS);
+            ALL_SEED_IDS.forEach(id -> operator.cluster.network.blockLink(7, id));
+
+            CompletableFuture<String> exit = operator.cluster.expectExit(7);
+            operator.startNodes(List.of(7));
+            operator.runFor(65);
+            operator.cluster.network.healLinks();
+            operator.runFor(10);
+
+            assertThat(exit.getNow("")).contains("joined after the copies");
+        });
+    }
+
+    @Test
     void restoredControlDoesNotMergeThePlacementOfALaterGateway() {
         startLaterGatewayBeforeRestoredPartitions(false);
     }

@@ -26,7 +26,7 @@ final class InitTest {
 
             assertThat(operator.runInit(2)).isEmpty();
             List<Update> fleet = operator.storeFleet(1);
-            assertThat(operator.runInit(3)).contains(EXISTS_MESSAGE);
+            assertThat(operator.runInit(3)).isEmpty();
             assertThat(operator.exportFleet(3)).hasSameElementsAs(fleet);
         });
     }
@@ -66,7 +66,7 @@ final class InitTest {
                         operator.startNodes(FOUNDER_IDS);
                     }
 
-                    assertThat(operator.runInit(1)).matches("|.*" + EXISTS_MESSAGE + ".*");
+                    assertThat(operator.runInit(1)).isEmpty();
                     assertOneWorkingCluster(operator);
                 }))
                 .isEmpty();
@@ -104,6 +104,22 @@ final class InitTest {
 
             assertThat(operator.runInit(1)).contains("Node 4 " + EXISTS_MESSAGE);
             assertNoClusterId(operator, FOUNDER_IDS);
+        });
+    }
+
+    @Test
+    void doesNotSucceedIfEmptiedFoundersHaveTakenTheIdOfAGateway() {
+        OperatedCluster.runSeeds(4, operator -> {
+            operator.setRoles(List.of(4), Roles.GATEWAY);
+            operator.cluster.start();
+            operator.eraseNodes(FOUNDER_IDS);
+            operator.startNodes(FOUNDER_IDS);
+            operator.runFor(10);
+
+            OperatorHost.Command command = operator.cluster.startInit(1);
+            operator.runFor(10);
+
+            assertThat(command.result()).isNotDone();
         });
     }
 

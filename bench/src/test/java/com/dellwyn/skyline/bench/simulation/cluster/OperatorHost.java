@@ -40,7 +40,7 @@ final class OperatorHost {
         return startCommand(
                 List.of(),
                 (channels, process) -> new ClusterInitializer(
-                        options.seedIds(), options.getFounderIds(), channels, process)::advanceCreation);
+                        options.seedIds(), options.getFounderIds(), channels, process)::advanceInitialization);
     }
 
     /** Starts {@code skyline recover} with {@code options}, without a timeout. */

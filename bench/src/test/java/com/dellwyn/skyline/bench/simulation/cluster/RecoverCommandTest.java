@@ -129,6 +129,77 @@ final class RecoverCommandTest {
         });
     }
 
+    /** The recovered cluster has dropped the lost nodes, so it announces itself to neither. */
+    @Test
+    void lostNodesExitWhenTheyCallANodeThatDoesNotListThem() {
+        OperatedCluster.runSeeds(3, operator -> {
+            operator.cluster.start();
+            operator.storeFleet(1);
+            operator.runFor(1);
+            recoverWithoutRunningNodes(operator);
+            operator.setSeeds(List.of(1, 4, 5));
+            operator.startNodes(List.of(4, 5));
+            operator.waitUntilReady(List.of(4, 5));
+            LOST_IDS.forEach(id -> operator.drainNode(id, 1));
+            operator.waitUntil(
+                    "three members",
+                    () -> operator.cluster.getNode(1).views.get().getNodeCount() == 3);
+            operator.killNodes(List.of(1));
+            operator.startNodes(List.of(1));
+            operator.waitUntilReady(List.of(1));
+
+            List<CompletableFuture<String>> exits =
+                    LOST_IDS.stream().map(operator.cluster::expectExit).toList();
+            operator.cluster.network.healLinks();
+            operator.runFor(5);
+
+            assertThat(exits).allMatch(exit -> exit.getNow("").contains("has missed a recovery"));
+        });
+    }
+
+    @Test
+    void lostNodeRelaysTheRecoveryAfterItsRestartAndCanBeRecoveredWithTheOthers() {
+        OperatedCluster.runSeeds(3, operator -> {
+            operator.cluster.start();
+            List<Update> fleet = operator.storeFleet(1);
+            operator.runFor(1);
+            recoverWithoutRunningNodes(operator);
+            operator.cluster.network.healLinks();
+            isolateNodes(operator, List.of(3), List.of(1, 2));
+            CompletableFuture<String> firstExit = operator.cluster.expectExit(2);
+            operator.waitUntil("the exit of node 2", firstExit::isDone);
+            operator.killNodes(List.of(1, 2));
+
+            CompletableFuture<String> secondExit = operator.cluster.expectExit(3);
+            operator.cluster.network.healLinks();
+            operator.startNodes(List.of(2));
+            operator.runFor(5);
+            assertThat(secondExit.getNow("")).contains("has missed a recovery");
+
+            operator.killNodes(List.of(3));
+            operator.startNodes(List.of(3));
+            operator.recoverNodes(LOST_IDS);
+            assertThat(operator.exportFleet(2)).hasSameElementsAs(fleet);
+        });
+    }
+
+    @Test
+    void soleSurvivorResumesAfterTheLostNodesAreDrained() {
+        OperatedCluster.runSeeds(3, operator -> {
+            List<Update> fleet = storeFleetAndLoseMajority(operator);
+            operator.recoverNodes(List.of(1));
+            LOST_IDS.forEach(id -> operator.drainNode(id, 1));
+            operator.runFor(10);
+
+            operator.killNodes(List.of(1));
+            operator.setSeeds(List.of(1));
+            operator.startNodes(List.of(1));
+
+            operator.waitUntilReady(List.of(1));
+            assertThat(operator.exportFleet(1)).hasSameElementsAs(fleet);
+        });
+    }
+
     /** Control runs on a disk from before nodes 3 and 4 joined, which are no seeds and have all trucks. */
     @Test
     void findsRunningNodesThatNoViewOfTheNamedOnesLists() {
@@ -221,6 +292,23 @@ final class RecoverCommandTest {
         run.awaitRecovery();
         run.checkHistory(true);
         assertThat(violations.getDescriptions()).isEmpty();
+    }
+
+    /** Cuts {@link #LOST_IDS} off from all other machines, and recovers node 1. */
+    private static void recoverWithoutRunningNodes(OperatedCluster operator) {
+        OperatorHost.Command command = operator.cluster.startRecovery(List.of(1), false);
+        isolateNodes(operator, LOST_IDS, List.of(1, 4, 5, command.process().getNodeId()));
+        operator.waitUntil("the recovery", command.result()::isDone);
+        assertThat(command.result()).isCompletedWithValue("");
+    }
+
+    private static void isolateNodes(OperatedCluster operator, List<Integer> nodeIds, List<Integer> otherIds) {
+        for (int nodeId : nodeIds) {
+            for (int otherId : otherIds) {
+                operator.cluster.network.blockLink(nodeId, otherId);
+                operator.cluster.network.blockLink(otherId, nodeId);
+            }
+        }
     }
 
     private static List<Update> storeFleetAndLoseMajority(OperatedCluster operator) {

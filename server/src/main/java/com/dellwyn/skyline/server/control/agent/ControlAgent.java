@@ -114,7 +114,8 @@ public final class ControlAgent implements AutoCloseable {
         singleNode = new SingleNodeGuard(options.getNodeId(), views, failure);
         announcer = new LeaderAnnouncer(options, channels, runtime);
         takeovers = new AddressTakeover(options, views, runtime);
-        this.service = new ControlService(options, views, founding, singleNode, takeovers, runtime);
+        this.service = new ControlService(
+                options, views, founding, singleNode, takeovers, fence.getRecoveryNotices(), runtime);
         this.replicas = new LocalReplicas(options.getNodeId(), roles, service, channels, runtime);
         this.client = new ControlClient(
                 options.seedIds(),
@@ -130,13 +131,14 @@ public final class ControlAgent implements AutoCloseable {
                 replicas,
                 roles,
                 service.getCallers(),
+                fence.getRecoveryNotices(),
                 fence.getIdentity().getProcessId());
         this.seeds = SeedSurvey.create(options, channels, runtime);
     }
 
     public List<BindableService> getServices() {
         return List.of(
-                service,
+                fence.addRecoveryNotices(service),
                 recovery,
                 fence.restrictToGeneration(client.getReportService()),
                 fence.restrictToGeneration(replicas.getMembershipService()));
@@ -247,11 +249,11 @@ public final class ControlAgent implements AutoCloseable {
                 return;
             }
             if (views.get().getVersion() > 0) {
+                replicas.openAssignedReplicas(views.get(), views.isViewConfirmed());
+                recovery.checkNotices();
                 if (service.isLeading()) {
                     announcer.announceIfDue(views.get());
                 }
-                replicas.openAssignedReplicas(views.get(), views.isViewConfirmed());
-                var unused = recovery.mayEnterGeneration(service.getAnnouncedGeneration());
                 if (options.member().getRolesList().contains(Roles.GATEWAY)) {
                     client.surveyMemoryIfDue(runtime.getMonotonicMs() - acceptedAtMs);
                 }

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.control.view.ClusterMismatchException;
 import com.dellwyn.skyline.server.control.view.ControlOptions;
 import com.dellwyn.skyline.server.control.view.IdRanges;
 import com.dellwyn.skyline.server.control.view.LocalRoles;
+import com.dellwyn.skyline.server.control.view.RecoveryNotices;
 import com.dellwyn.skyline.server.control.view.SingleNodeGuard;
 import com.dellwyn.skyline.server.control.view.ViewStore;
 import com.dellwyn.skyline.server.proto.ClusterState;
@@ -15,6 +16,7 @@ import com.dellwyn.skyline.server.proto.Generation;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.RecoveryGrpc;
+import com.dellwyn.skyline.server.proto.RecoveryNotice;
 import com.dellwyn.skyline.server.proto.RecoveryPlan;
 import com.dellwyn.skyline.server.proto.RecoverySignal;
 import com.dellwyn.skyline.server.proto.RecoveryStatus;
@@ -27,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -49,6 +52,7 @@ final class RecoveryParticipant extends RecoveryGrpc.RecoveryImplBase {
     private final LocalReplicas replicas;
     private final LocalRoles roles;
     private final RecentCallers callers;
+    private final RecoveryNotices notices;
     private final long processId;
     private final Path signalFile;
     private final Queue<Runnable> pendingCalls = new ConcurrentLinkedQueue<>();
@@ -61,7 +65,9 @@ final class RecoveryParticipant extends RecoveryGrpc.RecoveryImplBase {
             LocalReplicas replicas,
             LocalRoles roles,
             RecentCallers callers,
+            RecoveryNotices notices,
             long processId) {
+        this.notices = notices;
         this.callers = callers;
         this.options = options;
         this.views = views;
@@ -72,6 +78,12 @@ final class RecoveryParticipant extends RecoveryGrpc.RecoveryImplBase {
         if (Files.exists(signalFile)) {
             LOG.warn("{} exists, so replicas of this node wait for 'skyline recover'", signalFile);
             pauseGroups(readSignal());
+            findMissedGeneration()
+                    .ifPresent(generation -> notices.recordNotice(RecoveryNotice.newBuilder()
+                            .setClusterId(views.getClusterId())
+                            .setGeneration(generation)
+                            .setRelayed(true)
+                            .build()));
         }
     }
 
@@ -82,7 +94,11 @@ final class RecoveryParticipant extends RecoveryGrpc.RecoveryImplBase {
 
     @Override
     public void prepareRecovery(RecoverySignal request, StreamObserver<RecoveryStatus> observer) {
-        queueCall(observer, () -> storeSignal(request));
+        queueCall(observer, () -> {
+            RecoverySignal.Builder next = request.toBuilder();
+            findMissedGeneration().ifPresent(next::setMissedGeneration);
+            storeSignal(next.build());
+        });
     }
 
     @Override
@@ -101,7 +117,19 @@ final class RecoveryParticipant extends RecoveryGrpc.RecoveryImplBase {
     }
 
     /**
-     * Handles a control leader of {@code generation}. Returns whether that is later than the view's, and this node may
+     * Throws {@link ClusterMismatchException} if another node has reported a recovery that left this node's data out.
+     * Nodes that have all missed it keep running after their restart, so that they can be recovered together.
+     */
+    void checkNotices() {
+        notices.findLaterNotice()
+                .filter(notice -> !notice.getRelayed() || findMissedGeneration().isEmpty())
+                .ifPresent(notice -> {
+                    var _ = mayEnterGeneration(notice.getGeneration());
+                });
+    }
+
+    /**
+     * Handles another node's {@code generation}. Returns whether that is later than the view's, and this node may
      * enter it because it has no data. Throws {@link ClusterMismatchException} if that recovery has left its data out.
      */
     boolean mayEnterGeneration(Generation generation) {
@@ -118,11 +146,18 @@ final class RecoveryParticipant extends RecoveryGrpc.RecoveryImplBase {
         ClusterMismatchException exclusion = new ClusterMismatchException(RecoveryPlanner.describeExclusion(nodeId));
         try {
             // A service manager restarts the node, which could otherwise form a majority with other excluded nodes.
-            storeSignal(RecoverySignal.getDefaultInstance());
+            storeSignal(
+                    RecoverySignal.newBuilder().setMissedGeneration(generation).build());
         } catch (UncheckedIOException e) {
             exclusion.addSuppressed(e);
         }
         throw exclusion;
+    }
+
+    private Optional<Generation> findMissedGeneration() {
+        return Optional.ofNullable(signal)
+                .filter(RecoverySignal::hasMissedGeneration)
+                .map(RecoverySignal::getMissedGeneration);
     }
 
     private void queueCall(StreamObserver<RecoveryStatus> observer, Runnable action) {

@@ -37,7 +37,8 @@ final class RollbackFence {
 
     /**
      * For how long after a start or a pause this node asks the seeds whether it is abandoned. A rollback stops or
-     * pauses all nodes, so a later verdict could only come from the old image of a drained node.
+     * pauses all nodes, so a later verdict could come from the old image of a drained node. A seed that is still a member
+     * is asked until it answers.
      */
     private static final long CHECK_DURATION_MS = 60_000;
 
@@ -147,7 +148,8 @@ final class RollbackFence {
                 .filter(seedId -> seedId != options.getNodeId())
                 .forEach(seedId -> runtime.startVirtualThread(() -> {
                     try {
-                        while (!checkSeed(seedId) && runtime.getMonotonicMs() < deadlineMs) {
+                        while (!checkSeed(seedId)
+                                && (runtime.getMonotonicMs() < deadlineMs || isActiveMember(seedId))) {
                             runtime.sleepFor(CHECK_INTERVAL);
                         }
                     } catch (InterruptedException | RuntimeException e) {
@@ -185,6 +187,13 @@ final class RollbackFence {
         } catch (StatusRuntimeException e) {
             return false;
         }
+    }
+
+    private boolean isActiveMember(int nodeId) {
+        return views.get()
+                .findMember(nodeId)
+                .filter(member -> !member.getDraining())
+                .isPresent();
     }
 
     private boolean isOwnGeneration(ClusterState state) {

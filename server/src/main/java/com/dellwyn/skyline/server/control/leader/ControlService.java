@@ -14,6 +14,7 @@ import com.dellwyn.skyline.server.control.view.AddressTakeover;
 import com.dellwyn.skyline.server.control.view.ControlOptions;
 import com.dellwyn.skyline.server.control.view.LocalRoles;
 import com.dellwyn.skyline.server.control.view.ProcessFence;
+import com.dellwyn.skyline.server.control.view.RecoveryNotices;
 import com.dellwyn.skyline.server.control.view.SingleNodeGuard;
 import com.dellwyn.skyline.server.control.view.ViewStore;
 import com.dellwyn.skyline.server.proto.AcceptClusterRequest;
@@ -22,13 +23,13 @@ import com.dellwyn.skyline.server.proto.ConfirmSingleNodeRequest;
 import com.dellwyn.skyline.server.proto.ControlGrpc;
 import com.dellwyn.skyline.server.proto.FoundingStatus;
 import com.dellwyn.skyline.server.proto.FoundingStatusRequest;
-import com.dellwyn.skyline.server.proto.Generation;
 import com.dellwyn.skyline.server.proto.LeaderAnnouncement;
 import com.dellwyn.skyline.server.proto.LeaderAnnouncementResponse;
 import com.dellwyn.skyline.server.proto.LocalStateRequest;
 import com.dellwyn.skyline.server.proto.LocalStateResponse;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.RecoveryNotice;
 import com.dellwyn.skyline.server.proto.ReportResponse;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -60,6 +61,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     private final ViewStore views;
     private final AddressTakeover takeovers;
     private final RecentCallers callers;
+    private final RecoveryNotices notices;
     private final FoundingParticipant founding;
     private final SingleNodeGuard singleNode;
     private final ScheduledExecutorService leaderThread;
@@ -70,7 +72,6 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     private volatile @Nullable LocalReplica localReplica;
     private volatile @Nullable ControlLeader leader;
     private volatile OptionalInt contactNodeId = OptionalInt.empty();
-    private volatile Generation announcedGeneration = Generation.getDefaultInstance();
 
     public ControlService(
             ControlOptions options,
@@ -78,7 +79,9 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
             FoundingParticipant founding,
             SingleNodeGuard singleNode,
             AddressTakeover takeovers,
+            RecoveryNotices notices,
             NodeRuntime runtime) {
+        this.notices = notices;
         this.takeovers = takeovers;
         callers = new RecentCallers(runtime);
         this.founding = founding;
@@ -121,11 +124,6 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
         return contactNodeId;
     }
 
-    /** Returns the latest generation whose control leader has announced itself to this node. */
-    public Generation getAnnouncedGeneration() {
-        return announcedGeneration;
-    }
-
     public void onReplicaDeleted() {
         localReplica = null;
     }
@@ -165,10 +163,10 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
         respond(observer, () -> {
             singleNode.checkCaller(request.getNodeId(), request.getClusterId());
             callers.recordCaller(request.getNodeId(), request.getPeerAddress());
-            if (request.getClusterId().equals(views.getClusterId())
-                    && request.getGeneration().getNumber() > announcedGeneration.getNumber()) {
-                announcedGeneration = request.getGeneration();
-            }
+            notices.recordNotice(RecoveryNotice.newBuilder()
+                    .setClusterId(request.getClusterId())
+                    .setGeneration(request.getGeneration())
+                    .build());
             if (!hasState()) {
                 recordContact(request.getNodeId(), request.getPeerAddress(), request.getClusterId());
             }

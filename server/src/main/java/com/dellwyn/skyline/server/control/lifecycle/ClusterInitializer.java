@@ -48,6 +48,8 @@ public final class ClusterInitializer {
     /** The id that the founders have accepted, or empty while none is known. */
     private String clusterId = "";
 
+    private boolean hasFoundExistingCluster;
+
     /** Each of {@code nodeIds}, which include the {@code founderIds}, must answer that it has no cluster. */
     public ClusterInitializer(
             List<Integer> nodeIds, List<Integer> founderIds, PeerChannels channels, NodeRuntime runtime) {
@@ -84,6 +86,41 @@ public final class ClusterInitializer {
                 .findFirst()
                 .or(calls::describeFailure)
                 .or(() -> Optional.of("Waiting for the founders to elect leaders."));
+    }
+
+    /**
+     * Like {@link #advanceCreation}, but also succeeds if the nodes already form one working cluster. An interrupted or
+     * concurrent run may have created it.
+     */
+    public Optional<String> advanceInitialization() {
+        try {
+            return advanceCreation();
+        } catch (ClusterExistsException e) {
+            List<String> clusterIds = statuses.entrySet().stream()
+                    .filter(entry -> founderIds.contains(entry.getKey())
+                            || entry.getValue().getPhase() != Phase.PHASE_EMPTY)
+                    .map(entry -> entry.getValue().getClusterId())
+                    .distinct()
+                    .toList();
+            if (!clusterId.isEmpty() || clusterIds.size() > 1 || isConfirmationDue()) {
+                throw e;
+            }
+            // Emptied founders take the id from any node that has kept it, and then have no control group.
+            if (statuses.values().stream()
+                    .noneMatch(status -> status.getPhase() == Phase.PHASE_CREATED && status.getViewCurrent())) {
+                return Optional.of(
+                        "The nodes already belong to cluster id %s, which has no control leader. See 'skyline status'."
+                                .formatted(clusterIds.getFirst()));
+            }
+            clusterId = clusterIds.getFirst();
+            hasFoundExistingCluster = true;
+            return Optional.empty();
+        }
+    }
+
+    /** Returns whether {@link #advanceInitialization} has succeeded without creating a cluster. */
+    public boolean hasFoundExistingCluster() {
+        return hasFoundExistingCluster;
     }
 
     /**

@@ -59,6 +59,7 @@ public final class FoundingParticipant {
                             phase == Phase.PHASE_ACCEPTED ? views.getAcceptedFounderIds() : options.getFounderIds())
                     .setPartitionCount(views.getConfiguredPartitionCount())
                     .setMemberCount(views.get().getNodeCount())
+                    .setViewCurrent(views.isCurrent())
                     .setRefusal(phase == Phase.PHASE_EMPTY ? findRefusal().orElse("") : "");
         }
     }

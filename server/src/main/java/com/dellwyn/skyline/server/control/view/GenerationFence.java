@@ -25,7 +25,7 @@ import java.util.Objects;
  * paused. Thread-safe.
  */
 final class GenerationFence implements ServerInterceptor {
-    private static final Metadata.Key<CallerGeneration> CALLER_KEY = Metadata.Key.of(
+    static final Metadata.Key<CallerGeneration> CALLER_KEY = Metadata.Key.of(
             "skyline-generation-bin", ProtoUtils.metadataMarshaller(CallerGeneration.getDefaultInstance()));
 
     private final int nodeId;

@@ -32,6 +32,8 @@ public final class ProcessFence {
     private final ViewStore views;
     private final long processId;
     private final GenerationFence generations;
+    private final RecoveryNotices notices;
+    private final NoticeExchange noticeExchange;
 
     /** {@code processId} must be random for each process. */
     public ProcessFence(ControlOptions options, ViewStore views, long processId) {
@@ -39,6 +41,12 @@ public final class ProcessFence {
         this.views = views;
         this.processId = processId;
         generations = new GenerationFence(options.getNodeId(), views);
+        notices = new RecoveryNotices(views);
+        noticeExchange = new NoticeExchange(notices);
+    }
+
+    public RecoveryNotices getRecoveryNotices() {
+        return notices;
     }
 
     /** Returns {@code channels} with the generation in each call, and this process's identity in those of the consensus lane. */
@@ -55,14 +63,19 @@ public final class ProcessFence {
         };
         return (nodeId, lane) -> {
             Channel channel = ClientInterceptors.intercept(
-                    channels.getChannel(nodeId, lane), generations.createClientInterceptor(nodeId));
+                    channels.getChannel(nodeId, lane), generations.createClientInterceptor(nodeId), noticeExchange);
             return lane == PeerChannels.Lane.CONSENSUS ? ClientInterceptors.intercept(channel, writer) : channel;
         };
     }
 
     /** Returns {@code service} for the callers of this node's generation only. */
     public BindableService restrictToGeneration(BindableService service) {
-        return () -> ServerInterceptors.intercept(service, generations);
+        return addRecoveryNotices(() -> ServerInterceptors.intercept(service, generations));
+    }
+
+    /** Returns {@code service} with a {@link NoticeExchange}. */
+    public BindableService addRecoveryNotices(BindableService service) {
+        return () -> ServerInterceptors.intercept(service, noticeExchange);
     }
 
     public ProcessIdentity getIdentity() {

@@ -175,7 +175,9 @@ public final class ViewStore implements Supplier<ClusterView> {
         return isViewConfirmed;
     }
 
+    /** Throws {@link ClusterMismatchException} if the view does not fit {@code partition_count}. */
     public void markViewConfirmed() {
+        checkPartitionCount(view.getState());
         firstPartitionCount = Math.min(firstPartitionCount, view.getState().getPartitionsCount());
         isViewConfirmed = true;
     }
@@ -239,6 +241,7 @@ public final class ViewStore implements Supplier<ClusterView> {
     /**
      * Returns the nodes that a group's only voter must hear from at a start, because its disk may be from before the group
      * grew. Those are the {@code seedIds}, or the members if it has the only copy of a partition and no other seed.
+     * A drained member does not count: control keeps it only so that the cluster can grow again.
      */
     public List<Integer> listWitnessIds(List<Integer> seedIds) {
         ClusterState state = view.getState();
@@ -246,8 +249,17 @@ public final class ViewStore implements Supplier<ClusterView> {
                 && state.getPartitionsList().stream()
                         .anyMatch(group -> StateView.getVoterNodeIds(group).equals(seedIds));
         return needsMembers || state.getMembersCount() == 1
-                ? state.getMembersList().stream().map(Member::getNodeId).toList()
+                ? state.getMembersList().stream()
+                        .filter(member -> !isDrained(member, state))
+                        .map(Member::getNodeId)
+                        .toList()
                 : seedIds;
+    }
+
+    private static boolean isDrained(Member member, ClusterState state) {
+        return member.getDraining()
+                && Stream.concat(Stream.of(state.getControlGroup()), state.getPartitionsList().stream())
+                        .noneMatch(group -> StateView.getHostNodeIds(group).contains(member.getNodeId()));
     }
 
     /** Records the address of a node that the view may not list. */
@@ -284,9 +296,20 @@ public final class ViewStore implements Supplier<ClusterView> {
                     "The cluster state has format version %d, but this program reads version %d"
                             .formatted(state.getFormatVersion(), Planner.FORMAT_VERSION));
         }
+        // A view that control has not confirmed may be from before partitions were added.
+        if (state.getMembersCount() == 1 || configuredPartitionCount < state.getPartitionsCount()) {
+            checkPartitionCount(state);
+        }
+    }
+
+    private void checkPartitionCount(ClusterState state) {
         findPartitionMismatch(configuredPartitionCount, state).ifPresent(reason -> {
             throw new ClusterMismatchException(reason);
         });
+    }
+
+    public boolean isCurrent() {
+        return isCurrent;
     }
 
     /** Records whether control has confirmed the view within the last few reports. */
