@@ -160,8 +160,9 @@ public final class JsonReader {
         return switch (field.getJavaType()) {
             case MESSAGE -> {
                 Message.Builder child = parent.newBuilderForField(field);
-                // A NameList may also be the object that protobuf's own printers write.
-                if (child instanceof NameList.Builder && !node.isObject()) {
+                // A NameList may also be the object that protobuf's own printers write. It needs its names, because
+                // JavaScript prints a Set as {}.
+                if (child instanceof NameList.Builder && !node.hasNonNull("names")) {
                     mergeField(
                             node, child, NameList.getDescriptor().findFieldByNumber(NameList.NAMES_FIELD_NUMBER), path);
                 } else {

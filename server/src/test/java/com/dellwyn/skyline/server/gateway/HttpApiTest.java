@@ -73,6 +73,7 @@ class HttpApiTest {
 
         String skyline = "/v1/skyline";
         assertInvalid(skyline, "{" + PICKUP + "}", "threshold is missing");
+        assertInvalid(skyline, "{\"exclude_carriers\": {}}", "exclude_carriers is {}, but must be an array");
         assertInvalid(skyline, "{" + PICKUP + ", \"threshold\": 0}", "threshold is 0, but must be in [1E-6, 1]");
         assertInvalid(skyline, "{\"pickup\": {\"lat\": 45}, \"threshold\": 1}", "pickup.lon is missing");
         assertInvalid(skyline, "{" + PICKUP + ", \"threshold\": 1, \"min_cut\": [0, -1]}", "min_cut[1] is -1");
