@@ -1,5 +1,6 @@
 /** @import {Gateways} from "./gateways.js" */
 /** @import {ApiError, Update, UpdateResult} from "./messages.js" */
+import { AbandonedTimedUpdates } from "./abandoned-timed-updates.js";
 import { isOutcomeUnknown } from "./errors.js";
 import { encodeMessage } from "./json.js";
 
@@ -43,6 +44,7 @@ export class UpdateWriter {
   #pendingNumbers = new Set();
   /** @type {Map<string, PendingUpdate>} Each truck's last numbered update that failed, but may still apply. */
   #abandonedByTruckId = new Map();
+  #abandonedTimedUpdates = new AbandonedTimedUpdates();
   /** @type {number | undefined} The cluster's clock minus the local monotonic one. */
   #clockOffsetMs;
 
@@ -108,6 +110,7 @@ export class UpdateWriter {
     let maxSize = MAX_BATCH_UPDATE_COUNT;
     for (const truckId of this.#readyTruckIds) {
       const queue = this.#queuesByTruckId.get(truckId) ?? [];
+      this.#repeatAbandonedUpdates(truckId, queue);
       const endIndex = queue.findIndex((pending, index) => {
         byteCount += countMaxBytes(pending.json) + ATTEMPT_BYTE_COUNT;
         maxSize = Math.min(maxSize, pending.maxBatchSize);
@@ -132,6 +135,21 @@ export class UpdateWriter {
       }
     }
     return batch;
+  }
+
+  /**
+   * See AbandonedTimedUpdates. A repetition has the deadline of the truck's next update, and reports no result.
+   * @param {string} truckId
+   * @param {PendingUpdate[]} queue
+   */
+  #repeatAbandonedUpdates(truckId, queue) {
+    if (this.#abandonedTimedUpdates.hasTruck(truckId) && queue.some(({ needsNumber }) => needsNumber)) {
+      const clusterTimeMs = performance.now() + (this.#clockOffsetMs ?? -Infinity);
+      for (const json of this.#abandonedTimedUpdates.takeFutureUpdates(truckId, clusterTimeMs)) {
+        const unnumbered = { needsNumber: false, number: undefined, firstSentAtMs: 0 };
+        queue.unshift({ ...queue[0], ...unnumbered, json, mayBeApplied: true, resolve: () => {} });
+      }
+    }
   }
 
   /** @param {PendingUpdate[]} batch */
@@ -177,12 +195,15 @@ export class UpdateWriter {
   }
 
   /**
+   * Completes each truck's updates up to the first that is retried, and repeats the later ones with it. If one of those
+   * were abandoned first, its number would cancel the earlier ones, whose retries would then succeed without applying.
    * @param {PendingUpdate[]} batch
    * @param {UpdateResult[]} results
    */
   #completeBatch(batch, results) {
     /** @type {PendingUpdate[]} */
     const retries = [];
+    const retriedIds = new Set();
     let retryDelayMs = 0;
     batch.forEach((pending, index) => {
       const { error, cluster_time_ms: clusterTimeMs } = results[index];
@@ -194,36 +215,48 @@ export class UpdateWriter {
       // Attempts with different send times could both apply.
       const isFinal = clusterTimeMs && pending.mayBeApplied && pending.firstSentAtMs !== 0;
       const delayMs = error && this.#gateways.findRetryDelayMs(error.code, pending.attemptCount, pending.deadlineMs);
-      if (!error) {
-        const { number = -1 } = pending.abandoned ?? pending;
-        if (number >= (this.#abandonedByTruckId.get(pending.truckId)?.number ?? Infinity)) {
-          this.#abandonedByTruckId.delete(pending.truckId);
-        }
-        pending.resolve(results[index]);
-      } else if (delayMs === undefined || isFinal) {
-        if (pending.firstSentAtMs !== 0 && (pending.mayBeApplied || isOutcomeUnknown(error.code))) {
-          this.#abandonedByTruckId.set(pending.truckId, pending);
-        }
-        pending.resolve({ truck_id: pending.truckId, error: describeFinalError(error, pending) });
-      } else {
-        if (!clusterTimeMs) {
-          pending.mayBeApplied ||= isOutcomeUnknown(error.code);
-        } else if (pending.needsNumber) {
-          setSendTime(pending, clusterTimeMs);
-        }
-        pending.timeoutCount += error.code === "DEADLINE_EXCEEDED" ? 1 : 0;
-        retries.push(pending);
-        retryDelayMs ||= delayMs;
+      if ((delayMs === undefined || isFinal) && !retriedIds.has(pending.truckId)) {
+        this.#completeUpdate(pending, results[index]);
         return;
       }
-      this.#pendingNumbers.delete(pending.number);
+      if (!clusterTimeMs) {
+        pending.mayBeApplied ||= !error || isOutcomeUnknown(error.code);
+      } else if (pending.needsNumber && !isFinal) {
+        setSendTime(pending, clusterTimeMs);
+      }
+      pending.timeoutCount += error?.code === "DEADLINE_EXCEEDED" ? 1 : 0;
+      retries.push(pending);
+      retriedIds.add(pending.truckId);
+      retryDelayMs ||= delayMs ?? 0;
     });
     if (retries.length > 0) {
       setTimeout(() => this.#releaseTrucks(retries, retries), retryDelayMs);
     }
-    const retriedIds = new Set(retries.map(({ truckId }) => truckId));
     const finished = batch.filter(({ truckId }) => !retriedIds.has(truckId));
     this.#releaseTrucks(finished, []);
+  }
+
+  /**
+   * @param {PendingUpdate} pending
+   * @param {UpdateResult} result
+   */
+  #completeUpdate(pending, result) {
+    const { truckId } = pending;
+    const { error } = result;
+    this.#pendingNumbers.delete(pending.number);
+    if (!error) {
+      const { number = -1 } = pending.abandoned ?? pending;
+      if (number >= (this.#abandonedByTruckId.get(truckId)?.number ?? Infinity)) {
+        this.#abandonedByTruckId.delete(truckId);
+      }
+    } else if (pending.mayBeApplied || isOutcomeUnknown(error.code)) {
+      if (pending.firstSentAtMs !== 0) {
+        this.#abandonedByTruckId.set(truckId, pending);
+      } else if (!pending.needsNumber && error.code !== "INVALID_ARGUMENT") {
+        this.#abandonedTimedUpdates.addUpdate(truckId, pending.json);
+      }
+    }
+    pending.resolve(error ? { truck_id: truckId, error: describeFinalError(error, pending) } : result);
   }
 
   /**

@@ -1,11 +1,30 @@
 // Run by bin/test-clients.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { createClient, createTruck } from "./support.js";
+import { PICKUP, createClient, createTruck } from "./support.js";
 
 const client = createClient({ attemptTimeoutMs: 60_000 });
 const otherClient = createClient();
 after(() => [client, otherClient].forEach((resource) => resource.close()));
+
+/**
+ * Submits `updates`, whose first request fails 40 ms before their deadline, and returns their results.
+ * @param {import("node:test").TestContext} context
+ * @param {import("@dellwyn/skyline-client").Update[]} updates
+ * @param {number[]} [jitters] The random numbers of their backoffs. The default lets each one time out.
+ */
+function abandonUpdates(context, updates, jitters = []) {
+  const startMs = performance.now();
+  const clock = context.mock.method(performance, "now", () => startMs);
+  const failingFetch = context.mock.method(globalThis, "fetch", async () => {
+    failingFetch.mock.restore();
+    clock.mock.mockImplementation(() => startMs + 90_000 - 40);
+    const random = context.mock.method(Math, "random", () => jitters.shift() ?? 0.99);
+    setImmediate(() => [clock, random].forEach(({ mock }) => mock.restore()));
+    throw new Error("the request is lost");
+  });
+  return client.applyUpdates(updates);
+}
 
 test("an update without a time applies, whatever the clocks of the truck and the client say", async (context) => {
   const nowMs = Date.now();
@@ -59,6 +78,56 @@ test("an update that timed out undoes no later update with a time", async (conte
 
   assert.equal((await client.getTruck(truck_id))?.truck.rating, 2);
   assert.match(results[0].error.message, /update_number is too old/);
+});
+
+test("an update with a future time that timed out undoes no later update without one", async (context) => {
+  const truck_id = "js-abandoned-timed/a";
+  await client.submitUpdate(createTruck("js-abandoned-timed", "a"));
+  const update = { truck_id, rating: 1, observed_at_ms: Date.now() + 240_000 };
+  await abandonUpdates(context, [update]);
+
+  await client.submitUpdate({ truck_id, rating: 2 });
+  await otherClient.submitUpdate(update);
+
+  assert.equal((await client.getTruck(truck_id))?.truck.rating, 2);
+});
+
+test("no update is acknowledged that the retry of an earlier one has cancelled", async (context) => {
+  const truck_id = "js-cancelled/a";
+  await client.submitUpdate(createTruck("js-cancelled", "a"));
+
+  // The backoffs are 25 to 50 ms, so only the last update's would end after the deadline.
+  const [, priceResult] = await abandonUpdates(
+    context,
+    [
+      { truck_id, rating: 1, observed_at_ms: Date.now() },
+      { truck_id, price_per_mile: 7 },
+      { truck_id, hours_left: 5 },
+    ],
+    [0, 0, 0.99],
+  );
+
+  assert.equal(priceResult.error, undefined);
+  assert.equal((await client.getTruck(truck_id))?.truck.price_per_mile, 7);
+});
+
+test("an iterable is sent as a list, and an invalid Date is refused", async () => {
+  const truck_id = "js-set/a";
+  /** @type {any} */
+  const names = new Set(["acme"]);
+  await client.submitUpdate(createTruck("js-set", "a", { carrier_id: "acme", tags: names.values() }));
+
+  const answer = await client.querySkyline({
+    pickup: PICKUP,
+    threshold: 0.1,
+    equipment: "js-set",
+    exclude_carriers: names,
+  });
+  const result = await client.submitUpdate({ truck_id, rating: 1, observed_at_ms: /** @type {any} */ (new Date(NaN)) });
+
+  assert.deepEqual((await client.getTruck(truck_id))?.truck.tags, ["acme"]);
+  assert.deepEqual(answer.trucks, []);
+  assert.match(result.error?.message ?? "", /observed_at_ms is "Invalid Date"/);
 });
 
 test("the send time changes only while no earlier attempt can apply", async (context) => {

@@ -4,6 +4,7 @@ import time
 from collections import OrderedDict, deque
 from dataclasses import dataclass
 
+from ._abandoned_timed_updates import AbandonedTimedUpdates
 from ._errors import UNKNOWN_OUTCOME_CODES, SkylineError
 from ._gateways import Gateways, encode_message
 from .messages import ApiError, Update, UpdateResult
@@ -78,6 +79,7 @@ class UpdateWriter:
         self._pending_numbers: OrderedDict[int, None] = OrderedDict()
         # Each truck's last numbered update that failed, but may still apply.
         self._abandoned_by_truck_id: dict[str, _PendingUpdate] = {}
+        self._abandoned_timed_updates = AbandonedTimedUpdates()
         # The cluster's clock minus the local monotonic one.
         self._clock_offset_ms: float | None = None
 
@@ -128,6 +130,7 @@ class UpdateWriter:
         max_size = _MAX_BATCH_UPDATE_COUNT
         while self._ready_truck_ids:
             queue = self._queues_by_truck_id[self._ready_truck_ids[0]]
+            self._repeat_abandoned_updates(queue)
             start_size = len(batch)
             for pending in queue:
                 byte_count += len(pending.json) + _ATTEMPT_BYTE_COUNT
@@ -152,6 +155,18 @@ class UpdateWriter:
             if pending.needs_number and pending.first_sent_at_ms == 0 and self._clock_offset_ms is not None:
                 pending.set_send_time(round(time.monotonic() * 1000 + self._clock_offset_ms))
         return batch
+
+    def _repeat_abandoned_updates(self, queue: list[_PendingUpdate]) -> None:
+        """See AbandonedTimedUpdates. A repetition has the deadline of the next update, and nobody awaits its result."""
+        truck_id = queue[0].truck_id
+        if self._abandoned_timed_updates.has_truck(truck_id) and any(pending.needs_number for pending in queue):
+            cluster_time_ms = 0 if self._clock_offset_ms is None else time.monotonic() * 1000 + self._clock_offset_ms
+            queue[:0] = [
+                _PendingUpdate(
+                    truck_id, json, self._loop.create_future(), deadline=queue[0].deadline, may_be_applied=True
+                )
+                for json in self._abandoned_timed_updates.take_future_updates(truck_id, cluster_time_ms)
+            ]
 
     async def _send_batch(self, batch: list[_PendingUpdate]) -> None:
         first_pending_number = next(iter(self._pending_numbers), self._next_number)
@@ -187,39 +202,54 @@ class UpdateWriter:
         self._release_trucks(batch, batch)
 
     def _complete_batch(self, batch: list[_PendingUpdate], results: list[UpdateResult]) -> None:
+        """Completes each truck's updates up to the first that is retried, and repeats the later ones with it.
+
+        If one of those were abandoned first, its number would cancel the earlier ones, whose retries would then succeed
+        without applying.
+        """
         retries = []
+        retried_ids = set()
         retry_delay_seconds = 0.0
         for pending, result in zip(batch, results, strict=True):
-            if "error" not in result:
-                self._pending_numbers.pop(pending.number, None)
-                abandoned = self._abandoned_by_truck_id.get(pending.truck_id)
-                if abandoned and (pending.abandoned or pending).number >= abandoned.number:
-                    del self._abandoned_by_truck_id[pending.truck_id]
-                pending.complete_with(result)
-                continue
-            code = result["error"]["code"]
-            delay_seconds = self._gateways.find_retry_delay_seconds(code, pending.attempt_count, pending.deadline)
+            code = result["error"]["code"] if "error" in result else None
+            delay_seconds = (
+                self._gateways.find_retry_delay_seconds(code, pending.attempt_count, pending.deadline) if code else None
+            )
             cluster_time_ms = result.get("cluster_time_ms")
             if cluster_time_ms:
                 self._clock_offset_ms = cluster_time_ms - time.monotonic() * 1000
             # Attempts with different send times could both apply.
-            if delay_seconds is None or (cluster_time_ms and pending.may_be_applied and pending.first_sent_at_ms):
-                self._pending_numbers.pop(pending.number, None)
-                if pending.first_sent_at_ms and (pending.may_be_applied or code in UNKNOWN_OUTCOME_CODES):
-                    self._abandoned_by_truck_id[pending.truck_id] = pending
-                pending.fail_with(result["error"])
-            else:
-                if not cluster_time_ms:
-                    pending.may_be_applied |= code in UNKNOWN_OUTCOME_CODES
-                elif pending.needs_number:
-                    pending.set_send_time(cluster_time_ms)
-                pending.timeout_count += code == "DEADLINE_EXCEEDED"
-                retries.append(pending)
-                retry_delay_seconds = retry_delay_seconds or delay_seconds
+            is_final = cluster_time_ms and pending.may_be_applied and pending.first_sent_at_ms
+            if (delay_seconds is None or is_final) and pending.truck_id not in retried_ids:
+                self._complete_update(pending, result)
+                continue
+            if not cluster_time_ms:
+                pending.may_be_applied |= code is None or code in UNKNOWN_OUTCOME_CODES
+            elif pending.needs_number and not is_final:
+                pending.set_send_time(cluster_time_ms)
+            pending.timeout_count += code == "DEADLINE_EXCEEDED"
+            retries.append(pending)
+            retried_ids.add(pending.truck_id)
+            retry_delay_seconds = retry_delay_seconds or delay_seconds or 0.0
         if retries:
             self._track_task(self._loop.create_task(self._requeue_updates(retries, retry_delay_seconds)))
-        retried_ids = {pending.truck_id for pending in retries}
         self._release_trucks([pending for pending in batch if pending.truck_id not in retried_ids], [])
+
+    def _complete_update(self, pending: _PendingUpdate, result: UpdateResult) -> None:
+        self._pending_numbers.pop(pending.number, None)
+        if "error" not in result:
+            abandoned = self._abandoned_by_truck_id.get(pending.truck_id)
+            if abandoned and (pending.abandoned or pending).number >= abandoned.number:
+                del self._abandoned_by_truck_id[pending.truck_id]
+            pending.complete_with(result)
+            return
+        code = result["error"]["code"]
+        if pending.may_be_applied or code in UNKNOWN_OUTCOME_CODES:
+            if pending.first_sent_at_ms:
+                self._abandoned_by_truck_id[pending.truck_id] = pending
+            elif not pending.needs_number and code != "INVALID_ARGUMENT":
+                self._abandoned_timed_updates.add_update(pending.truck_id, pending.json)
+        pending.fail_with(result["error"])
 
     async def _requeue_updates(self, retries: list[_PendingUpdate], delay_seconds: float) -> None:
         await asyncio.sleep(delay_seconds)

@@ -1,6 +1,7 @@
 """Run by bin/test-clients."""
 
 import asyncio
+import itertools
 import json
 import time
 import unittest
@@ -8,6 +9,7 @@ from typing import Any
 from unittest import mock
 
 from skyline_client import SkylineError
+from skyline_client.messages import Update, UpdateResult
 from support import create_client, create_truck
 
 
@@ -56,6 +58,44 @@ class UpdatesTest(unittest.IsolatedAsyncioTestCase):
         response = await self.client.get_truck(truck_id)
         self.assertEqual(response and response["truck"]["rating"], 2)
         self.assertIn("update_number is too old", delayed_response["results"][0]["error"]["message"])
+
+    async def test_update_with_a_future_time_that_timed_out_undoes_no_later_update_without_one(self) -> None:
+        truck_id = "py-abandoned-timed/a"
+        await self.client.submit_update(create_truck("py-abandoned-timed", "a"))
+        update: Update = {"truck_id": truck_id, "rating": 1, "observed_at_ms": time.time_ns() // 1_000_000 + 240_000}
+        await self.lose_first_request([update], [None])
+
+        await self.client.submit_update({"truck_id": truck_id, "rating": 2})
+        await self.client.submit_update(update)
+
+        response = await self.client.get_truck(truck_id)
+        self.assertEqual(response and response["truck"]["rating"], 2)
+
+    async def test_no_update_is_acknowledged_that_the_retry_of_an_earlier_one_has_cancelled(self) -> None:
+        truck_id = "py-cancelled/a"
+        await self.client.submit_update(create_truck("py-cancelled", "a"))
+        updates: list[Update] = [
+            {"truck_id": truck_id, "rating": 1, "observed_at_ms": time.time_ns() // 1_000_000},
+            {"truck_id": truck_id, "price_per_mile": 7},
+            {"truck_id": truck_id, "hours_left": 5},
+        ]
+
+        results = await self.lose_first_request(updates, [0.01, 0.01, None])
+
+        self.assertNotIn("error", results[1])
+        response = await self.client.get_truck(truck_id)
+        self.assertEqual(response and response["truck"]["price_per_mile"], 7)
+
+    async def lose_first_request(self, updates: list[Update], delays_seconds: list[float | None]) -> list[UpdateResult]:
+        """delays_seconds has the first backoff of each update, or None if that would end after its deadline."""
+        gateways = self.client._gateways
+        calls = itertools.chain([SkylineError("UNAVAILABLE", "the request is lost")], itertools.repeat(mock.DEFAULT))
+        delays = itertools.chain(delays_seconds, itertools.repeat(mock.DEFAULT))
+        with (
+            mock.patch.object(gateways, "call_once", wraps=gateways.call_once, side_effect=calls),
+            mock.patch.object(gateways, "find_retry_delay_seconds", return_value=0.01, side_effect=delays),
+        ):
+            return await self.client.apply_updates(updates)
 
     async def test_send_time_changes_only_while_no_earlier_attempt_can_apply(self) -> None:
         send_times_ms = []

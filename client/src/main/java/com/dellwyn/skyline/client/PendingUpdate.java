@@ -27,6 +27,7 @@ final class PendingUpdate {
     private Update update;
     private Error lastError = QUEUE_TIMEOUT;
     private boolean possiblyApplied;
+    private boolean wasSent;
 
     /** The {@code update_number} of the last attempt, or -1. */
     private long sentNumber = -1;
@@ -47,8 +48,21 @@ final class PendingUpdate {
         encodingError = findEncodingError(update);
     }
 
+    /** Returns another attempt of {@code abandoned}, which has the deadline of this update and reports no result. */
+    PendingUpdate createRepetition(Update abandoned) {
+        var repetition = new PendingUpdate(abandoned, numbers, deadlineNanos, () -> {}, result -> {});
+        repetition.possiblyApplied = true;
+        repetition.wasSent = true;
+        return repetition;
+    }
+
+    boolean hasTime() {
+        return update.hasObservedAtMs();
+    }
+
     /** Returns the message of the next attempt. The first call assigns its number, and its send time if that is known. */
     Update prepareUpdate() {
+        wasSent = true;
         update = numbers.assignNumber(update);
         if (lacksSendTime()) {
             setSendTime(numbers.estimateClusterTimeMs());
@@ -101,9 +115,12 @@ final class PendingUpdate {
             if (sentNumber >= 0) {
                 numbers.recordAcknowledged(update.getTruckId(), sentNumber);
             }
-        } else if (update.getFirstSentAtMs() != 0
-                && (possiblyApplied || !NOT_APPLIED_CODES.contains(error.getCode()))) {
-            numbers.recordAbandoned(update);
+        } else if (possiblyApplied || !NOT_APPLIED_CODES.contains(error.getCode())) {
+            if (update.getFirstSentAtMs() != 0) {
+                numbers.recordAbandoned(update);
+            } else if (hasTime() && wasSent && !error.getCode().equals("INVALID_ARGUMENT")) {
+                numbers.abandonedTimedUpdates.addUpdate(update);
+            }
         }
         if (possiblyApplied && NOT_APPLIED_CODES.contains(error.getCode())) {
             String message = UpdateWriter.REFUSED_RETRY_PREFIX + error.getCode() + ": " + error.getMessage();

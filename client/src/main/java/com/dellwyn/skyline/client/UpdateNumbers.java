@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 final class UpdateNumbers {
     private record AbandonedUpdate(long number, long firstSentAtMs) {}
 
+    final AbandonedTimedUpdates abandonedTimedUpdates = new AbandonedTimedUpdates();
+
     private final long writerId = new SecureRandom().nextLong();
     private final Set<Long> pendingNumbers = new LinkedHashSet<>();
 
@@ -54,7 +56,7 @@ final class UpdateNumbers {
     }
 
     synchronized boolean hasAbandonedUpdates() {
-        return !abandonedUpdates.isEmpty();
+        return !abandonedUpdates.isEmpty() || !abandonedTimedUpdates.isEmpty();
     }
 
     /** No update of the truck up to {@code number} can apply any more. */

@@ -124,7 +124,10 @@ public final class UpdateWriter implements AutoCloseable {
                 throw new IllegalStateException("the writer is closed");
             }
             var pending = new PendingUpdate(
-                    update, numbers, System.nanoTime() + options.timeout.toNanos(), retryListener, resultListener);
+                    update, numbers, System.nanoTime() + options.timeout.toNanos(), retryListener, result -> {
+                        capacity.release();
+                        resultListener.accept(result);
+                    });
             TruckQueue queue = queues.get(update.getTruckId());
             if (queue == null) {
                 queue = new TruckQueue(update.getTruckId());
@@ -228,7 +231,6 @@ public final class UpdateWriter implements AutoCloseable {
     private void completeExpiredBatch(List<BatchEntry> batch, long nowNanos) {
         for (BatchEntry entry : batch) {
             while (!entry.updates.isEmpty()) {
-                capacity.release();
                 entry.updates.remove().completeAtTimeout();
             }
         }
@@ -249,6 +251,7 @@ public final class UpdateWriter implements AutoCloseable {
         long maxUpdateCount = Math.min(MAX_BATCH_UPDATES, window.getFreeUpdateCount());
         while (!readyQueues.isEmpty()) {
             var entry = new BatchEntry(readyQueues.element(), new ArrayDeque<>(1));
+            repeatAbandonedUpdates(entry.queue);
             ArrayDeque<PendingUpdate> unsent = entry.queue.updates;
             while (!unsent.isEmpty() && updateCount < maxUpdateCount) {
                 byteCount += unsent.element().prepareUpdate().getSerializedSize();
@@ -267,6 +270,16 @@ public final class UpdateWriter implements AutoCloseable {
         }
         window.onBatchSent(updateCount);
         return batch;
+    }
+
+    /** See {@link AbandonedTimedUpdates}. */
+    private void repeatAbandonedUpdates(TruckQueue queue) {
+        AbandonedTimedUpdates abandoned = numbers.abandonedTimedUpdates;
+        if (abandoned.hasTruck(queue.truckId) && !queue.updates.stream().allMatch(PendingUpdate::hasTime)) {
+            for (Update update : abandoned.takeFutureUpdates(queue.truckId, numbers.estimateClusterTimeMs())) {
+                queue.updates.addFirst(queue.updates.element().createRepetition(update));
+            }
+        }
     }
 
     private void sendBatch(List<BatchEntry> batch) {
@@ -360,7 +373,6 @@ public final class UpdateWriter implements AutoCloseable {
     private void completeUpdates(ArrayDeque<PendingUpdate> updates, List<UpdateResult> results, long nowNanos) {
         int index = 0;
         while (!updates.isEmpty() && !updates.element().shouldRetry(results.get(index), nowNanos)) {
-            capacity.release();
             updates.remove().complete(results.get(index++));
         }
         for (PendingUpdate pending : updates) {

@@ -359,6 +359,31 @@ final class UpdateWriterTest {
     }
 
     @Test
+    void abandonedUpdatesWithFutureTimesPrecedeTheNextUpdateWithoutATimeOnce() {
+        Update.Builder timed = createUpdate("A").toBuilder();
+        Update past = timed.clone().setHoursLeft(1).setObservedAtMs(9).build();
+        Update superseded = timed.setRating(1).setObservedAtMs(8_000_000).build();
+        Update future = timed.setRating(2).setObservedAtMs(9_000_000).build();
+        try (var client = new SkylineClient(options.setAttemptTimeout(Duration.ofMinutes(2)))) {
+            gateway.updateHandler = request -> {
+                UpdateResponse.Builder response = createResponse(request, _ -> "DATA_LOSS").toBuilder();
+                response.getResultsBuilder(0).setClusterTimeMs(1_000_000);
+                return response.build();
+            };
+            client.applyUpdates(List.of(past, superseded, future));
+            List<UpdateRequest> requests = recordRequests();
+
+            applyOne(client);
+            applyOne(client);
+
+            assertThat(requests)
+                    .flatExtracting(UpdateRequest::getUpdatesList)
+                    .extracting(Update::getObservedAtMs)
+                    .containsExactly(future.getObservedAtMs(), 0L, 0L);
+        }
+    }
+
+    @Test
     void callsKeepTheWriterIdOfAnAbandonedUpdateWhileOtherWritersOpenAndClose() {
         try (var client = new SkylineClient(options.setAttemptTimeout(Duration.ofMinutes(2)))) {
             UpdateWriter earlierWriter = client.openWriter();
