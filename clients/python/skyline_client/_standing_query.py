@@ -130,7 +130,7 @@ class StandingQuery:
         return self
 
     async def follow_changes(self) -> AsyncIterator[AnswerChange]:
-        """Yields each change of the members, the count or the state, conflated while the consumer is busy.
+        """Yields each change of the members, their order, the count or the state, conflated while the consumer is busy.
 
         It ends after unsubscribe, and raises SkylineError if the query was refused.
         """
@@ -139,6 +139,7 @@ class StandingQuery:
         held: dict[str, Member] = {}
         state: QueryState = "connecting"
         total_count = 0
+        order: list[str] = []
         try:
             while self._state != "ended":
                 upserts = [
@@ -149,8 +150,10 @@ class StandingQuery:
                     del held[truck_id]
                 changed_ids.clear()
                 held.update((member["truck_id"], member) for member in upserts)
-                if upserts or removals or (state, total_count) != (self.state, self.total_count):
-                    state, total_count = self.state, self.total_count
+                is_window = self.answered_query is not None and self.answered_query.get("limit")
+                summary = (self.state, self.total_count, list(self.members) if is_window else [])
+                if upserts or removals or (state, total_count, order) != summary:
+                    state, total_count, order = summary
                     yield AnswerChange(upserts, removals, state, total_count)
                 else:
                     await self._changed.wait()

@@ -161,6 +161,21 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         query.move({"limit": None})
         await query.wait_for_answer(lambda _: len(query.members) == 4)
 
+    async def test_follow_changes_yields_a_move_that_only_reorders_a_window(self) -> None:
+        await self.client.apply_updates(
+            create_truck("py-reorder", str(level), price_per_mile=level, hours_left=level) for level in (1, 2)
+        )
+        client = await self.enterAsyncContext(create_client(max_age_seconds=3600))
+        query = await client.subscribe(create_query("py-reorder", order_by="hours_left", limit=2)).wait_for_answer()
+        changes = query.follow_changes()
+        await anext(changes)
+
+        query.move({"order_by": "price_per_mile"})
+
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while list(query.members) != ["py-reorder/1", "py-reorder/2"]:
+                await anext(changes)
+
     async def test_oversized_query_ends(self) -> None:
         for length in (500_000, 2_000_000):
             with self.assertRaisesRegex(SkylineError, "^INVALID_ARGUMENT: .* bytes"):

@@ -310,6 +310,10 @@ public final class PackedStream implements AutoCloseable {
     /** Subscribes an admitted query again after a delay, unless it has ended or reconnected by then. */
     private void retryResume(Subscription subscription, Error error) {
         subscription.isInterrupted = true;
+        synchronized (commandLock) {
+            // After a refused move, the gateway still runs the previous revision.
+            subscription.sendUnsubscribe();
+        }
         callListener(
                 subscription,
                 () -> subscription.listener.onDisconnect(

@@ -78,7 +78,7 @@ public final class Subscription {
     /**
      * Replaces the pickup, the threshold, the limits, the filters and the window with those of {@code newQuery}, and returns the
      * revision of the answers for them. Its {@code min_cut} and {@code include_details} are ignored. If the gateway
-     * refuses a limit, a filter or the window, the query ends.
+     * refuses a limit, a filter or the window as invalid, the query ends.
      */
     public int move(SkylineRequest newQuery) {
         Utf8Fields.requireEncodable(newQuery);
@@ -132,11 +132,9 @@ public final class Subscription {
         }
     }
 
-    /** Returns whether the listener has had an answer to the latest move. The caller holds the delivery lock. */
+    /** Returns whether the listener has had any answer. The caller holds the delivery lock. */
     boolean isAnswered() {
-        synchronized (stream.commandLock) {
-            return answeredRevision == revision;
-        }
+        return answeredRevision > 0;
     }
 
     /** Returns the query with its latest pickup, for a one-shot call whose limit leaves the cluster almost no work. */
@@ -154,11 +152,16 @@ public final class Subscription {
     public void unsubscribe() {
         synchronized (stream.commandLock) {
             if (stream.subscriptions.remove(wireId) != null) {
-                stream.sendCommand(WatchCommand.newBuilder()
-                        .setUnsubscribe(Unsubscribe.newBuilder().setQueryId(wireId))
-                        .build());
+                sendUnsubscribe();
             }
         }
+    }
+
+    /** The caller holds the command lock. */
+    void sendUnsubscribe() {
+        stream.sendCommand(WatchCommand.newBuilder()
+                .setUnsubscribe(Unsubscribe.newBuilder().setQueryId(wireId))
+                .build());
     }
 
     /** The caller holds the command lock. */

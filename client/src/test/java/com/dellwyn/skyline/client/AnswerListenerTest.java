@@ -182,6 +182,9 @@ final class AnswerListenerTest {
                 .succeedsWithin(TIMEOUT);
         listenerRelease.complete(true);
 
+        if (isRefused) {
+            assertThat(call.takeCommand().hasUnsubscribe()).isTrue();
+        }
         WatchCommand command = call.takeCommand();
         Subscribe subscribe = (command.hasMove() ? call.takeCommand() : command).getSubscribe();
         assertThat(subscribe.getThreshold()).isEqualTo(0.9);

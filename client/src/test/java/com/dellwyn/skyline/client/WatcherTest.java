@@ -412,7 +412,7 @@ final class WatcherTest {
     }
 
     @Test
-    void resourceExhaustionRepeatsAResumeAndEndsAMove() throws Exception {
+    void resourceExhaustionRepeatsAResumeAndAMove() throws Exception {
         StandingQuery query = client.openWatcher().subscribe(QUERY);
         WatchCall call = firstGateway.takeWatchCall();
         sendAnswer(call, call.takeCommand().getSubscribe(), 1, true, List.of(5L, 9L), "+A");
@@ -425,14 +425,22 @@ final class WatcherTest {
 
         refuseCommand.accept(nextCall.takeCommand().getSubscribe().getQueryId());
 
+        assertThat(nextCall.takeCommand().hasUnsubscribe()).isTrue();
         Subscribe repeated = nextCall.takeCommand().getSubscribe();
         assertThat(repeated.getMinCutList()).containsExactly(5L, 9L);
         sendAnswer(nextCall, repeated, 1, true, List.of(6L, 9L), "+B");
         query.awaitAnswer(answer -> answer.members().containsKey("B"), TIMEOUT);
 
-        query.move(createPickup(42, -88));
-        refuseCommand.accept(repeated.getQueryId());
-        assertThatThrownBy(() -> query.awaitAnswer(_ -> false, TIMEOUT)).hasMessageStartingWith("RESOURCE_EXHAUSTED");
+        int revision = query.move(createPickup(42, -88));
+        refuseCommand.accept(nextCall.takeCommand().getMove().getQueryId());
+
+        assertThat(nextCall.takeCommand().getUnsubscribe().getQueryId()).isEqualTo(repeated.getQueryId());
+        Subscribe moved = nextCall.takeCommand().getSubscribe();
+        assertThat(moved.getPickup()).isEqualTo(createPickup(42, -88));
+        sendAnswer(nextCall, moved, 1, true, List.of(7L, 9L), "+C");
+        assertThat(query.awaitAnswer(answer -> answer.revision() == revision, TIMEOUT)
+                        .members())
+                .containsOnlyKeys("C");
     }
 
     @Test
