@@ -280,7 +280,7 @@ export class Gateways {
       const response = await fetch(url + path, { method, headers, body, signal: request.signal });
       if (!response.ok) {
         const error = parseError(response, await response.text());
-        throw tokenRequest ? this.tokens.recordFailure(error, tokenRequest) : error;
+        throw tokenRequest ? this.tokens.recordFailure(error, tokenRequest, path === "/v1/watch") : error;
       }
       if (tokenRequest) {
         this.tokens.recordAcceptance();

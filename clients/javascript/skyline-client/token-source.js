@@ -1,4 +1,4 @@
-import { SkylineError } from "./errors.js";
+import { SkylineError, isRetryable } from "./errors.js";
 
 /** The characters that a WebSocket subprotocol may hold. */
 const TOKEN_PATTERN = /^[\w!#$%&'*+.^`|~-]+$/;
@@ -18,6 +18,9 @@ export class TokenSource {
   #needsRenewal = false;
   /** Whether a gateway has accepted a token since the last refusal. A first token that is refused is not retried. */
   #wasAccepted = false;
+  /** Whether a gateway has accepted any token. From then on, standing queries wait for a valid one without a limit. */
+  #wasEverAccepted = false;
+  #providedAtMs = Infinity;
   #retryDeadlineMs = -Infinity;
 
   /** @param {string | (() => string | Promise<string>) | undefined} token */
@@ -39,6 +42,7 @@ export class TokenSource {
       this.#request = Promise.resolve()
         .then(this.#provider)
         .then(requireWellFormedToken)
+        .finally(() => (this.#providedAtMs = performance.now()))
         .catch((cause) => {
           this.#needsRenewal = true;
           throw new SkylineError("UNAVAILABLE", `the token provider failed: ${cause}`, { cause });
@@ -48,24 +52,31 @@ export class TokenSource {
   }
 
   recordAcceptance() {
-    this.#wasAccepted = true;
+    this.#wasAccepted = this.#wasEverAccepted = true;
   }
 
   /**
    * Returns `error`, or UNAVAILABLE while a new token may still help, so that calls retry and streams resume.
    * @param {SkylineError} error
    * @param {Promise<string | undefined>} request The result of `getToken` that the failed call has used.
+   * @param {boolean} isWatch Whether that call is for the standing queries.
    */
-  recordFailure(error, request) {
+  recordFailure(error, request, isWatch) {
     if (error.code !== "UNAUTHENTICATED" || !this.#provider) {
+      // The other final errors, such as NOT_FOUND, follow the check of the token.
+      if (!isRetryable(error.code)) {
+        this.recordAcceptance();
+      }
       return error;
     }
-    this.#needsRenewal ||= request === this.#request;
-    if (this.#wasAccepted) {
+    const isFirstRefusal = request === this.#request && !this.#needsRenewal;
+    this.#needsRenewal ||= isFirstRefusal;
+    // A token can also expire unused, as during an outage.
+    if (this.#wasAccepted || (isFirstRefusal && performance.now() - this.#providedAtMs > RENEWAL_TIMEOUT_MS)) {
       this.#wasAccepted = false;
       this.#retryDeadlineMs = performance.now() + RENEWAL_TIMEOUT_MS;
     }
-    return performance.now() < this.#retryDeadlineMs
+    return (isWatch && this.#wasEverAccepted) || performance.now() < this.#retryDeadlineMs
       ? new SkylineError("UNAVAILABLE", `the token is being renewed: ${error.message}`)
       : error;
   }

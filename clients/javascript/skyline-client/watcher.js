@@ -293,7 +293,7 @@ export class Watcher {
    * @param {SkylineError} refusal
    */
   #handleLossOfAccess(connection, refusal) {
-    const error = this.#gateways.tokens.recordFailure(refusal, connection.tokenRequest);
+    const error = this.#gateways.tokens.recordFailure(refusal, connection.tokenRequest, true);
     if (error === refusal) {
       this.endQueries(error);
     } else {

@@ -184,6 +184,49 @@ test("a provider's first token is not retried", async (context) => {
   assert.equal(requestCount, 1);
 });
 
+for (const [firstCode, delayMs] of /** @type {const} */ ([
+  ["NOT_FOUND", 0],
+  ["UNAVAILABLE", 20_000],
+])) {
+  test(`a token whose only response was ${firstCode} is renewed`, async (context) => {
+    let requestCount = 0;
+    const client = createClient({ token: () => (requestCount++ === 0 ? "expired" : readToken("write")) });
+    context.after(() => client.close());
+    const failingFetch = context.mock.method(globalThis, "fetch", async () => {
+      failingFetch.mock.restore();
+      const getTimeMs = performance.now.bind(performance);
+      context.mock.method(performance, "now", () => getTimeMs() + delayMs);
+      return Response.json({ error: { code: firstCode, message: "truck_id is absent" } }, { status: 404 });
+    });
+
+    assert.equal(await client.getTruck("absent"), undefined);
+    assert.equal(await client.getTruck("absent"), undefined);
+
+    assert.equal(requestCount, 2);
+  });
+}
+
+test("a standing query waits for a valid token without a limit", async (context) => {
+  const getTimeMs = performance.now.bind(performance);
+  let requestCount = 0;
+  const client = createClient({
+    token: () => {
+      if (++requestCount === 2) {
+        context.mock.method(performance, "now", () => getTimeMs() + 11_000);
+      }
+      return requestCount < 4 ? "expired" : readToken("write");
+    },
+  });
+  context.after(() => client.close());
+  const acceptingFetch = context.mock.method(globalThis, "fetch", async () => Response.json({}));
+  await client.getStatus();
+  acceptingFetch.mock.restore();
+
+  await client.subscribe({ pickup: PICKUP, threshold: 0.1, equipment: "late-token" }).waitForAnswer();
+
+  assert.equal(requestCount, 4);
+});
+
 for (const [maxByteCount, allowsRefusals] of /** @type {const} */ ([
   [1 << 20, false],
   [100_000, true],

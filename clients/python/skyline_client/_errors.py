@@ -26,6 +26,11 @@ def create_closed_error() -> SkylineError:
     return SkylineError("CANCELLED", "the client is closed")
 
 
+def describe_exception(exception: BaseException) -> str:
+    """Avoids repr, which for some errors of aiohttp has the request's headers, and so the token."""
+    return f"{type(exception).__name__}: {exception}".removesuffix(": ")
+
+
 def compute_backoff_seconds(failure_count: int) -> float:
     """Returns a jittered delay that doubles with failure_count, which starts at 1."""
     return min(_MAX_BACKOFF_SECONDS, _MIN_BACKOFF_SECONDS * 2.0 ** min(failure_count - 1, 16)) * random.uniform(0.5, 1)

@@ -269,7 +269,9 @@ class Gateways:
                 "DEADLINE_EXCEEDED", f"{url}{path} did not respond within {timeout_seconds:.3g} s"
             ) from cause
         except (aiohttp.ClientError, OSError) as cause:
-            raise SkylineError("UNAVAILABLE", f"the connection to {url} failed: {cause}") from cause
+            # The repr of a ClientResponseError has the request's headers, and so the token.
+            safe_cause = None if isinstance(cause, aiohttp.ClientResponseError) else cause
+            raise SkylineError("UNAVAILABLE", f"the connection to {url} failed: {cause}") from safe_cause
         if response.status != 200:
             error = _parse_error(url + path, response.status, content)
             raise self.tokens.record_failure(error, token) if needs_token else error

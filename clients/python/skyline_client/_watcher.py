@@ -7,7 +7,7 @@ from typing import Any
 
 import aiohttp
 
-from ._errors import RETRYABLE_CODES, SkylineError, compute_backoff_seconds, create_closed_error
+from ._errors import RETRYABLE_CODES, SkylineError, compute_backoff_seconds, create_closed_error, describe_exception
 from ._frames import FrameDecoder
 from ._gateways import Gateways, encode_message
 from ._slowness import SUSPICION_DELAY_SECONDS
@@ -112,9 +112,11 @@ class Watcher:
                 continue
             except SkylineError as cause:
                 # A traceback would hand this task's frames to the callers that raise the error again.
-                error = self._gateways.tokens.record_failure(SkylineError(cause.code, cause.message), token)
+                error = self._gateways.tokens.record_failure(
+                    SkylineError(cause.code, cause.message), token, is_watch=True
+                )
             except Exception as cause:
-                error = SkylineError("UNAVAILABLE", f"the connection to {url} failed: {cause!r}")
+                error = SkylineError("UNAVAILABLE", f"the connection to {url} failed: {describe_exception(cause)}")
             self._gateways.record_failure(url)
             for query in list(self._queries):
                 if error.code in RETRYABLE_CODES:

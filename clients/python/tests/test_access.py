@@ -1,13 +1,16 @@
 """Uses the tokens of the OpenID Connect provider that bin/test-clients has started."""
 
+import asyncio
 import json
+import math
 import unittest
+from unittest import mock
 from urllib.parse import urlencode
 from urllib.request import ProxyHandler, build_opener
 
 from aiohttp import web
 from aiohttp.test_utils import TestServer
-from support import ISSUER, PICKUP, create_client, create_query, create_truck
+from support import ISSUER, PICKUP, create_client, create_query, create_truck, read_token
 
 from skyline_client import SkylineError
 
@@ -56,6 +59,53 @@ class AccessTest(unittest.IsolatedAsyncioTestCase):
                 await client.get_status()
 
         self.assertEqual(tokens, ["second"])
+
+    async def test_token_whose_only_response_was_an_error_is_renewed(self) -> None:
+        for first_status, age_seconds in ((404, 0), (503, 20)):
+            tokens = ["valid", "expired"]
+            statuses = [404, 401, first_status]
+
+            async def get_truck(_: web.Request) -> web.Response:
+                status = statuses.pop() if len(statuses) > 1 else 401 if tokens else 404
+                if status == 503:
+                    client._gateways.tokens._provided_at -= age_seconds
+                code = {401: "UNAUTHENTICATED", 404: "NOT_FOUND", 503: "UNAVAILABLE"}[status]
+                return web.json_response({"error": {"code": code, "message": "truck_id is absent"}}, status=status)
+
+            application = web.Application()
+            application.router.add_post("/v1/truck", get_truck)
+            async with TestServer(application) as gateway:
+                async with create_client([str(gateway.make_url(""))], token=tokens.pop) as client:
+                    self.assertEqual([await client.get_truck("a"), await client.get_truck("a")], [None, None])
+
+            self.assertEqual(tokens, [])
+
+    async def test_standing_query_waits_for_a_valid_token_without_a_limit(self) -> None:
+        tokens = [read_token("write"), "expired", "expired"]
+        async with create_client(token=tokens.pop) as client:
+            client._gateways.tokens.record_acceptance()
+            with mock.patch("skyline_client._token_source._RENEWAL_TIMEOUT_SECONDS", 0):
+                await client.subscribe(create_query("py-late-token")).wait_for_answer()
+
+        self.assertEqual(tokens, [])
+
+    async def test_error_of_a_malformed_response_lacks_the_token(self) -> None:
+        async def send_garbage(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            await reader.read(1)
+            writer.write(b"\0\0\x12\x04 is not HTTP/1\r\n\r\n")
+            await reader.read()
+            writer.close()
+
+        async with await asyncio.start_server(send_garbage, "127.0.0.1", 0) as server:
+            async with create_client(
+                [f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"], token="s3cret"
+            ) as client:
+                query = client.subscribe(create_query("py-leak"))
+                await anext(query.follow_changes())
+                with self.assertRaises(SkylineError) as call:
+                    await client._gateways.call_once("/v1/status", None, 0, math.inf)
+
+                self.assertNotIn("s3cret", repr([query.error, call.exception, call.exception.__cause__]))
 
     async def test_updates_pass_the_body_limit_of_a_proxy(self) -> None:
         for max_byte_count, allows_refusals in ((1 << 20, False), (100_000, True)):

@@ -37,6 +37,10 @@ final class TokenInterceptor implements ClientInterceptor {
     /** Whether a gateway has accepted a token since the last refusal. A first token that is refused is not retried. */
     private boolean wasAccepted;
 
+    /** Whether a gateway has accepted any token. From then on, standing queries wait for a valid one without a limit. */
+    private boolean wasEverAccepted;
+
+    private long providedAtNanos;
     private long retryDeadlineNanos;
 
     TokenInterceptor(Callable<String> provider, LongSupplier clockNanos) {
@@ -71,8 +75,8 @@ final class TokenInterceptor implements ClientInterceptor {
 
                             @Override
                             public void onClose(Status status, Metadata trailers) {
-                                boolean isRetried =
-                                        status.getCode() == Status.Code.UNAUTHENTICATED && recordRefusal(callToken);
+                                boolean isRetried = recordStatus(
+                                        status.getCode(), callToken, method.equals(SkylineGrpc.getWatchPackedMethod()));
                                 super.onClose(
                                         isRetried
                                                 ? Status.UNAVAILABLE.withDescription(
@@ -102,7 +106,11 @@ final class TokenInterceptor implements ClientInterceptor {
 
     private void requestToken(CompletableFuture<String> request) {
         try {
-            request.complete(ClientOptions.requireWellFormedToken(provider.call()));
+            String value = ClientOptions.requireWellFormedToken(provider.call());
+            synchronized (this) {
+                providedAtNanos = clockNanos.getAsLong();
+            }
+            request.complete(value);
         } catch (Exception | Error e) {
             request.completeExceptionally(e);
         }
@@ -110,17 +118,27 @@ final class TokenInterceptor implements ClientInterceptor {
 
     private synchronized void recordAcceptance() {
         wasAccepted = true;
+        wasEverAccepted = true;
     }
 
-    /** Returns whether the call should be retried. */
-    private synchronized boolean recordRefusal(CompletableFuture<String> refusedToken) {
+    /** Returns whether {@code code} is a refusal of {@code callToken} that should be retried. */
+    private synchronized boolean recordStatus(Status.Code code, CompletableFuture<String> callToken, boolean isWatch) {
+        if (code != Status.Code.UNAUTHENTICATED) {
+            // The other final errors, such as NOT_FOUND, follow the check of the token, and come without headers.
+            if (!RetryPolicy.isRetryable(code.name())) {
+                recordAcceptance();
+            }
+            return false;
+        }
         long nowNanos = clockNanos.getAsLong();
-        isRefused |= refusedToken == token;
-        if (wasAccepted) {
+        boolean isFirstRefusal = callToken == token && !isRefused;
+        isRefused |= isFirstRefusal;
+        // A token can also expire unused, as during an outage.
+        if (wasAccepted || (isFirstRefusal && nowNanos - providedAtNanos > RENEWAL_TIMEOUT_NANOS)) {
             wasAccepted = false;
             retryDeadlineNanos = nowNanos + RENEWAL_TIMEOUT_NANOS;
         }
-        return nowNanos - retryDeadlineNanos < 0;
+        return (isWatch && wasEverAccepted) || nowNanos - retryDeadlineNanos < 0;
     }
 
     private static final class PendingCredentials extends CallCredentials {

@@ -40,6 +40,7 @@ class TokenProviderTest {
         };
         ClientOptions options = new ClientOptions(List.of(gateway.getUrl()))
                 .setTimeout(Duration.ofMinutes(1))
+                .setAttemptTimeout(Duration.ofMinutes(1))
                 .setTokenProvider(() -> {
                     if (requestCount.incrementAndGet() == failingRequestNumber) {
                         nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
@@ -95,6 +96,50 @@ class TokenProviderTest {
 
         assertThat(gateway.takeWatchCall().takeCommand().hasSubscribe()).isTrue();
         assertThat(gateway.authorization).isEqualTo("Bearer t2");
+    }
+
+    @Test
+    void tokenWhoseOnlyResponseWasAnErrorIsRenewed() {
+        var validatingHandler = gateway.queryHandler;
+        gateway.queryHandler = _ -> {
+            throw Status.NOT_FOUND.asRuntimeException();
+        };
+        assertThatThrownBy(this::sendQuery).hasMessage("NOT_FOUND");
+        gateway.queryHandler = validatingHandler;
+        validToken = "t2";
+
+        sendQuery();
+
+        assertThat(requestCount).hasValue(2);
+    }
+
+    @Test
+    void tokenThatHasExpiredDuringAnOutageIsRenewed() {
+        var validatingHandler = gateway.queryHandler;
+        gateway.queryHandler = _ -> {
+            nowNanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
+            gateway.queryHandler = validatingHandler;
+            throw Status.UNAVAILABLE.asRuntimeException();
+        };
+        validToken = "t2";
+
+        sendQuery();
+
+        assertThat(requestCount).hasValue(2);
+    }
+
+    @Test
+    void standingQueryWaitsForAValidTokenWithoutALimit() throws InterruptedException {
+        sendQuery();
+        var _ = client.openWatcher().subscribe(SkylineRequest.getDefaultInstance());
+
+        for (int refusalCount = 0; refusalCount < 3; refusalCount++) {
+            FakeGateway.WatchCall call = gateway.takeWatchCall();
+            nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(6));
+            call.frames().onError(Status.UNAUTHENTICATED.asRuntimeException());
+        }
+
+        assertThat(gateway.takeWatchCall().takeCommand().hasSubscribe()).isTrue();
     }
 
     private void sendQuery() {
