@@ -7,7 +7,7 @@
 /** @import {QueryListener} from "./standing-query.js" */
 import { readExport } from "./fleet-export.js";
 import { Gateways, createClosedError } from "./gateways.js";
-import { holdTruck, releaseHold } from "./holds.js";
+import { Holds } from "./holds.js";
 import { StandingQuery } from "./standing-query.js";
 import { UpdateWriter } from "./update-writer.js";
 import { Watcher } from "./watcher.js";
@@ -25,12 +25,14 @@ export class SkylineClient {
   #gateways;
   #writer;
   #watcher;
+  #holds;
 
   /** @param {ClientOptions} options */
   constructor(options) {
     this.#gateways = new Gateways(options);
     this.#writer = new UpdateWriter(this.#gateways);
     this.#watcher = new Watcher(this.#gateways);
+    this.#holds = new Holds(this.#gateways);
   }
 
   /**
@@ -93,12 +95,12 @@ export class SkylineClient {
   }
 
   /**
-   * Books a truck, or extends or confirms its hold. After UNKNOWN, repeat the request or release its `hold_id`. Any other
-   * failure means that this call has changed nothing.
+   * Books a truck, or extends or confirms its hold. After UNKNOWN, repeat the request with this client or release its
+   * `hold_id`. Any other failure means that this call has changed nothing.
    * @param {HoldRequest} request
    */
   holdTruck(request) {
-    return holdTruck(this.#gateways, request);
+    return this.#holds.holdTruck(request);
   }
 
   /**
@@ -106,7 +108,7 @@ export class SkylineClient {
    * @param {Pick<HoldRequest, "truck_id" | "hold_id">} hold
    */
   releaseHold(hold) {
-    return releaseHold(this.#gateways, hold);
+    return this.#holds.releaseHold(hold);
   }
 
   /**

@@ -1,9 +1,13 @@
 /** @import {Gateways} from "./gateways.js" */
 /** @import {HoldRequest, HoldResponse} from "./messages.js" */
 import { SkylineError, isOutcomeUnknown } from "./errors.js";
+import { ExpiringMap } from "./expiring-map.js";
 
 /** Far below the hour for which a truck remembers an ended `hold_id`. */
 const MAX_RETRY_DURATION_MS = 600_000;
+
+/** An id stays unsettled for as long as a release would fence it. */
+const UNSETTLED_RETENTION_MS = 3_600_000;
 
 /** After these refusals, an attempt that is still on its way could begin the hold. */
 const REVERSIBLE_REFUSALS = ["ALREADY_EXISTS", "NOT_FOUND", "FAILED_PRECONDITION"];
@@ -13,43 +17,65 @@ export function createHoldId() {
   return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
-/**
- * Rejects with a refusal only if no attempt can hold the truck any more.
- * @param {Gateways} gateways
- * @param {HoldRequest} request
- * @returns {Promise<HoldResponse>}
- */
-export async function holdTruck(gateways, request) {
-  const startMs = performance.now();
-  // The monotonic clock can stop in a suspension, after which the cluster may have forgotten the id.
-  const systemStartMs = Date.now();
-  let hasUnknownOutcome = false;
-  try {
-    return await gateways.callWithRetries("/v1/holds", request, ({ code }) => {
-      hasUnknownOutcome ||= isOutcomeUnknown(code);
-      return Math.max(performance.now() - startMs, Date.now() - systemStartMs) < MAX_RETRY_DURATION_MS;
-    });
-  } catch (cause) {
-    const { code, message } = /** @type {SkylineError} */ (cause);
-    if (!hasUnknownOutcome && !isOutcomeUnknown(code)) {
-      throw cause;
+/** The holds of one client. */
+export class Holds {
+  #gateways;
+  /** @type {ExpiringMap<true>} The holds that an attempt with an unknown outcome could still begin. */
+  #unsettled = new ExpiringMap(UNSETTLED_RETENTION_MS);
+
+  /** @param {Gateways} gateways */
+  constructor(gateways) {
+    this.#gateways = gateways;
+  }
+
+  /**
+   * Rejects with a refusal only if no attempt of this or an earlier call can hold the truck any more.
+   * @param {HoldRequest} request
+   * @returns {Promise<HoldResponse>}
+   */
+  async holdTruck(request) {
+    const { truck_id, hold_id } = request;
+    const key = createKey(request);
+    const startMs = performance.now();
+    // The monotonic clock can stop in a suspension, after which the cluster may have forgotten the id.
+    const systemStartMs = Date.now();
+    let hasUnknownOutcome = false;
+    try {
+      const response = await this.#gateways.callWithRetries("/v1/holds", request, ({ code }) => {
+        hasUnknownOutcome ||= isOutcomeUnknown(code);
+        return Math.max(performance.now() - startMs, Date.now() - systemStartMs) < MAX_RETRY_DURATION_MS;
+      });
+      this.#unsettled.delete(key);
+      return response;
+    } catch (cause) {
+      const { code, message } = /** @type {SkylineError} */ (cause);
+      if (!this.#unsettled.get(key) && !hasUnknownOutcome && !isOutcomeUnknown(code)) {
+        throw cause;
+      }
+      this.#unsettled.set(key, true);
+      const isReleased =
+        REVERSIBLE_REFUSALS.includes(code) &&
+        (await this.releaseHold({ truck_id, hold_id }).then(
+          () => true,
+          () => false,
+        ));
+      const description = `hold_id "${hold_id}" may hold the truck, so repeat or release it: ${code}: ${message}`;
+      throw isReleased ? cause : new SkylineError("UNKNOWN", description, { cause });
     }
-    const isReleased =
-      REVERSIBLE_REFUSALS.includes(code) &&
-      (await releaseHold(gateways, request).then(
-        () => true,
-        () => false,
-      ));
-    const description = `hold_id "${request.hold_id}" may hold the truck, so repeat or release it: ${code}: ${message}`;
-    throw isReleased ? cause : new SkylineError("UNKNOWN", description, { cause });
+  }
+
+  /**
+   * @param {Pick<HoldRequest, "truck_id" | "hold_id">} hold
+   * @returns {Promise<HoldResponse>}
+   */
+  async releaseHold({ truck_id, hold_id }) {
+    const response = await this.#gateways.callWithRetries("/v1/holds/release", { truck_id, hold_id });
+    this.#unsettled.delete(createKey({ truck_id, hold_id }));
+    return response;
   }
 }
 
-/**
- * @param {Gateways} gateways
- * @param {Pick<HoldRequest, "truck_id" | "hold_id">} hold
- * @returns {Promise<HoldResponse>}
- */
-export function releaseHold(gateways, { truck_id, hold_id }) {
-  return gateways.callWithRetries("/v1/holds/release", { truck_id, hold_id });
+/** @param {Pick<HoldRequest, "truck_id" | "hold_id">} hold */
+function createKey({ truck_id, hold_id }) {
+  return JSON.stringify([truck_id, hold_id]);
 }

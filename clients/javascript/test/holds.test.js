@@ -41,3 +41,18 @@ test("a refusal after a lost response ends the id, and a timeout is UNKNOWN", as
   proxy.close();
   await assert.rejects(shortTimeoutClient.holdTruck(hold), { code: "UNKNOWN", message: new RegExp(hold.hold_id) });
 });
+
+test("a refusal of a call that repeats one with an unknown outcome ends the id", async (context) => {
+  await client.submitUpdate(createTruck("js-repeated-hold", "a"));
+  const hold = { truck_id: "js-repeated-hold/a", hold_id: createHoldId() };
+  const codes = ["UNAVAILABLE", "UNAUTHENTICATED"];
+  const failingFetch = context.mock.method(globalThis, "fetch", async () =>
+    Response.json({ error: { code: codes.shift() } }, { status: 503 }),
+  );
+  await assert.rejects(client.holdTruck(hold), { code: "UNKNOWN" });
+  failingFetch.mock.restore();
+
+  await assert.rejects(client.holdTruck({ ...hold, max_price_per_mile: 1 }), { code: "FAILED_PRECONDITION" });
+
+  await assert.rejects(client.holdTruck(hold), { message: /was released/ });
+});

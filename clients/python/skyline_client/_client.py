@@ -5,10 +5,10 @@ from collections import deque
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from typing import Any, Self, cast
 
-from . import _holds
 from ._errors import SkylineError
 from ._export import read_export
 from ._gateways import Gateways
+from ._holds import Holds
 from ._standing_query import StandingQuery
 from ._token_source import TokenProvider, TokenSource
 from ._update_writer import UpdateWriter
@@ -68,6 +68,7 @@ class SkylineClient:
         self._gateways = Gateways(url_list, TokenSource(token), ssl_context, timeout_seconds, attempt_timeout_seconds)
         self._writer = UpdateWriter(self._gateways)
         self._watcher = Watcher(self._gateways, max_age_seconds)
+        self._holds = Holds(self._gateways)
 
     async def __aenter__(self) -> Self:
         return self
@@ -127,17 +128,17 @@ class SkylineClient:
     ) -> HoldResponse:
         """Books a truck, or extends or confirms its hold. Draw each new hold_id at random, as uuid.uuid4().hex.
 
-        Without ttl_seconds, the hold lasts until its release. After UNKNOWN or a cancellation, repeat the call or
-        release hold_id. Any other failure means that this call has changed nothing.
+        Without ttl_seconds, the hold lasts until its release. After UNKNOWN or a cancellation, repeat the call with
+        this client or release hold_id. Any other failure means that this call has changed nothing.
         """
         options = {"ttl_seconds": ttl_seconds, "max_price_per_mile": max_price_per_mile}
-        return await _holds.hold_truck(
-            self._gateways, truck_id, hold_id, {name: value for name, value in options.items() if value is not None}
+        return await self._holds.hold_truck(
+            truck_id, hold_id, {name: value for name, value in options.items() if value is not None}
         )
 
     async def release_hold(self, truck_id: str, hold_id: str) -> HoldResponse:
         """Ends only hold_id, also if its hold has not arrived yet."""
-        return await _holds.release_hold(self._gateways, truck_id, hold_id)
+        return await self._holds.release_hold(truck_id, hold_id)
 
     async def read_changes(self, after: Sequence[int] = (), *, wait_seconds: float = 0) -> ChangePage:
         """Returns the next changes of the whole fleet. Without after, the feed starts now."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import unittest
+from unittest import mock
 
 from skyline_client import SkylineError
 from support import NODES, Proxy, create_client, create_query, create_truck
@@ -49,3 +50,20 @@ class HoldTest(unittest.IsolatedAsyncioTestCase):
         client = await self.enterAsyncContext(create_client([proxy.url], timeout_seconds=0.3))
         with self.assertRaisesRegex(SkylineError, '^UNKNOWN: hold_id "other"'):
             await client.hold_truck("py-lost-hold/a", "other")
+
+    async def test_refusal_of_a_call_that_repeats_one_with_an_unknown_outcome_ends_the_id(self) -> None:
+        await self.client.submit_update(create_truck("py-repeated-hold", "a"))
+        failures = {
+            "unknown": SkylineError("UNAVAILABLE", "the request is delayed"),
+            "cancelled": asyncio.CancelledError(),
+        }
+        for hold_id, failure in failures.items():
+            with mock.patch.object(self.client._gateways, "call_with_retries", side_effect=failure):
+                with self.assertRaises(type(failure)):
+                    await self.client.hold_truck("py-repeated-hold/a", hold_id)
+
+            with self.assertRaisesRegex(SkylineError, "^FAILED_PRECONDITION.*max_price_per_mile"):
+                await self.client.hold_truck("py-repeated-hold/a", hold_id, max_price_per_mile=1)
+
+            with self.assertRaisesRegex(SkylineError, "was released"):
+                await self.client.hold_truck("py-repeated-hold/a", hold_id)

@@ -30,7 +30,7 @@ final class Gateway {
     /** Set by a stale frame or a failed call, and cleared by the {@link GatewayMonitor}. */
     volatile boolean needsCutOffCheck;
 
-    /** The calls in progress on the shared channel. */
+    /** The calls that wait for a response. */
     final AtomicInteger pendingRequestCount = new AtomicInteger();
 
     private final Set<Consumer<Status>> cancelHandlers = ConcurrentHashMap.newKeySet();

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.client;
 
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.SkylineGrpc.SkylineBlockingStub;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import io.grpc.ClientInterceptor;
 import io.grpc.Context;
@@ -18,13 +19,19 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Selects gateways in rotation, skips those that are silent, slow or cut off or failed recently, and opens channels to them. */
@@ -35,7 +42,7 @@ final class GatewayPool implements AutoCloseable {
     private static final long TIMEOUT_EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final int MAX_ALTERNATIVE_COUNT = 2;
 
-    /** The minimum of gRPC. Only a ping reveals a dead connection to a call that has no attempt timeout. */
+    /** The minimum of gRPC. Only a ping reveals a dead connection to an export after its first page. */
     private static final long KEEP_ALIVE_SECONDS = 10;
 
     private final List<Gateway> gateways;
@@ -43,6 +50,7 @@ final class GatewayPool implements AutoCloseable {
     private final @Nullable SslContext sslContext;
     private final long pingTimeoutMs;
     private final Map<Gateway, SharedChannel> sharedChannels = new HashMap<>();
+    private final Set<ManagedChannel> pageChannels = ConcurrentHashMap.newKeySet();
     private final Map<Gateway, Long> exclusionEndsNanos = new HashMap<>();
     private final EventLoops eventLoops = new EventLoops();
     private final Thread monitor;
@@ -150,15 +158,8 @@ final class GatewayPool implements AutoCloseable {
         long startNanos = System.nanoTime();
         SkylineBlockingStub stub =
                 SkylineGrpc.newBlockingStub(shared.channel).withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
-        // The context stays open after a success, because the result can be a stream.
-        Context.CancellableContext context = Context.current().withCancellation();
-        Consumer<Status> cancelHandler = status -> context.cancel(status.asException());
-        gateway.addCall(cancelHandler);
-        gateway.pendingRequestCount.incrementAndGet();
-        Context previous = context.attach();
         try {
-            T result = call.apply(stub);
-            gateway.recordResponse();
+            T result = monitorCall(gateway, () -> call.apply(stub));
             shared.recordResponse();
             return result;
         } catch (StatusRuntimeException e) {
@@ -166,6 +167,59 @@ final class GatewayPool implements AutoCloseable {
                 reconnectSilentChannels(startNanos);
             }
             throw e;
+        }
+    }
+
+    /**
+     * Waits for the first page of {@code call}, which gets a connection of its own: a proxy can stop reading a whole connection
+     * while one of its streams is not consumed. Closing the result cancels the call.
+     */
+    <P> Stream<P> openPageStream(Gateway gateway, long timeoutNanos, Function<SkylineBlockingStub, Iterator<P>> call) {
+        ManagedChannel channel;
+        synchronized (this) {
+            requireOpen();
+            channel = openCallChannel(gateway);
+            pageChannels.add(channel);
+        }
+        Runnable closer = () -> {
+            channel.shutdownNow();
+            pageChannels.remove(channel);
+        };
+        var timer = new CompletableFuture<Boolean>().completeOnTimeout(true, timeoutNanos, TimeUnit.NANOSECONDS);
+        var unused = timer.thenAccept(isExpired -> {
+            if (isExpired) {
+                closer.run();
+            }
+        });
+        try {
+            Iterator<P> pages = monitorCall(gateway, () -> {
+                Iterator<P> attempt = call.apply(SkylineGrpc.newBlockingStub(channel));
+                return attempt.hasNext() ? attempt : Collections.emptyIterator();
+            });
+            if (timer.complete(false)) {
+                return Streams.stream(pages).onClose(closer);
+            }
+        } catch (RuntimeException e) {
+            if (timer.complete(false)) {
+                closer.run();
+                throw e;
+            }
+        }
+        throw Status.DEADLINE_EXCEEDED.asRuntimeException();
+    }
+
+    /** Cancels {@code call} if the gateway becomes unusable before it returns. */
+    private static <T> T monitorCall(Gateway gateway, Supplier<T> call) {
+        // The context stays open after a success, because the result can be a stream.
+        Context.CancellableContext context = Context.current().withCancellation();
+        Consumer<Status> cancelHandler = status -> context.cancel(status.asException());
+        gateway.addCall(cancelHandler);
+        gateway.pendingRequestCount.incrementAndGet();
+        Context previous = context.attach();
+        try {
+            T result = call.get();
+            gateway.recordResponse();
+            return result;
         } finally {
             context.detach(previous);
             gateway.pendingRequestCount.decrementAndGet();
@@ -189,6 +243,7 @@ final class GatewayPool implements AutoCloseable {
         closed = true;
         monitor.interrupt();
         sharedChannels.values().forEach(shared -> shared.channel.shutdownNow());
+        pageChannels.forEach(ManagedChannel::shutdownNow);
         eventLoops.close();
     }
 
@@ -200,13 +255,15 @@ final class GatewayPool implements AutoCloseable {
 
     private synchronized SharedChannel getSharedChannel(Gateway gateway) {
         requireOpen();
-        return sharedChannels.computeIfAbsent(
-                gateway,
-                unused -> new SharedChannel(selectLoop()
-                        .configureChannel(configureChannel(gateway.url))
-                        .keepAliveTime(KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
-                        .keepAliveTimeout(pingTimeoutMs, TimeUnit.MILLISECONDS)
-                        .build()));
+        return sharedChannels.computeIfAbsent(gateway, unused -> new SharedChannel(openCallChannel(gateway)));
+    }
+
+    private ManagedChannel openCallChannel(Gateway gateway) {
+        return selectLoop()
+                .configureChannel(configureChannel(gateway.url))
+                .keepAliveTime(KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
+                .keepAliveTimeout(pingTimeoutMs, TimeUnit.MILLISECONDS)
+                .build();
     }
 
     /** One fault can break all connections, and an attempt timeout on each would use up a call's timeout. */
@@ -214,7 +271,7 @@ final class GatewayPool implements AutoCloseable {
         sharedChannels.values().forEach(shared -> shared.reconnectIfSilentSince(startNanos));
     }
 
-    /** Later calls open a new connection, because TCP retries the old one less and less often. An export continues. */
+    /** Later calls open a new connection, because TCP retries the old one less and less often. */
     private synchronized void abandonConnection(Gateway gateway) {
         SharedChannel shared = sharedChannels.get(gateway);
         if (shared != null) {

@@ -4,9 +4,11 @@ import com.dellwyn.skyline.api.HoldRequest;
 import com.dellwyn.skyline.api.HoldResponse;
 import com.dellwyn.skyline.api.ReleaseRequest;
 import com.dellwyn.skyline.api.SkylineGrpc.SkylineBlockingStub;
+import com.google.common.cache.CacheBuilder;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -21,14 +23,30 @@ final class HoldAttempts {
             EnumSet.of(Status.Code.ALREADY_EXISTS, Status.Code.NOT_FOUND, Status.Code.FAILED_PRECONDITION);
 
     private final HoldRequest request;
+    private final ReleaseRequest key;
+    private final Set<ReleaseRequest> unsettledHolds;
     private final ElapsedClock clock;
     private final long startMs;
     private boolean hasUnknownOutcome;
 
-    HoldAttempts(HoldRequest request, ElapsedClock clock) {
+    /** {@code unsettledHolds} has the holds that an attempt of an earlier call could still begin. */
+    HoldAttempts(HoldRequest request, Set<ReleaseRequest> unsettledHolds, ElapsedClock clock) {
         this.request = request;
+        this.unsettledHolds = unsettledHolds;
+        key = ReleaseRequest.newBuilder()
+                .setTruckId(request.getTruckId())
+                .setHoldId(request.getHoldId())
+                .build();
         this.clock = clock;
         startMs = clock.getTimeMs();
+    }
+
+    /** Returns a thread-safe set for all calls of one client. It keeps an id for as long as a release would fence it. */
+    static Set<ReleaseRequest> createUnsettledHolds() {
+        return Collections.newSetFromMap(CacheBuilder.newBuilder()
+                .expireAfterWrite(Duration.ofHours(1))
+                .<ReleaseRequest, Boolean>build()
+                .asMap());
     }
 
     /** The clock includes a suspension of this machine, after which the cluster may have forgotten the id. */
@@ -38,7 +56,9 @@ final class HoldAttempts {
 
     HoldResponse sendAttempt(SkylineBlockingStub stub) {
         try {
-            return stub.holdTruck(request);
+            HoldResponse response = stub.holdTruck(request);
+            unsettledHolds.remove(key);
+            return response;
         } catch (StatusRuntimeException e) {
             Status.Code code = Failures.classifyFailure(e).getCode();
             hasUnknownOutcome |= RetryPolicy.isRetryable(code.name()) && code != Status.Code.RESOURCE_EXHAUSTED;
@@ -51,15 +71,13 @@ final class HoldAttempts {
      * can hold the truck any more, which {@code releaser} ensures where necessary.
      */
     StatusRuntimeException settleFailure(StatusRuntimeException failure, Consumer<ReleaseRequest> releaser) {
-        if (!hasUnknownOutcome) {
+        if (!hasUnknownOutcome && !unsettledHolds.contains(key)) {
             return failure;
         }
+        unsettledHolds.add(key);
         if (REVERSIBLE_REFUSALS.contains(failure.getStatus().getCode())) {
             try {
-                releaser.accept(ReleaseRequest.newBuilder()
-                        .setTruckId(request.getTruckId())
-                        .setHoldId(request.getHoldId())
-                        .build());
+                releaser.accept(key);
                 return failure;
             } catch (StatusRuntimeException e) {
                 failure.addSuppressed(e);

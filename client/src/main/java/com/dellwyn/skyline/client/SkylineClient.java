@@ -29,9 +29,7 @@ import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
-import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.MoreExecutors;
-import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -46,6 +44,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -72,6 +71,7 @@ public final class SkylineClient implements AutoCloseable {
     private @Nullable UpdateNumbers reservedNumbers;
 
     private final Set<PackedStream> streams = ConcurrentHashMap.newKeySet();
+    private final Set<ReleaseRequest> unsettledHolds = HoldAttempts.createUnsettledHolds();
 
     /** Creates a client with default options. Connections are opened on first use. */
     public SkylineClient(String... urls) {
@@ -151,15 +151,16 @@ public final class SkylineClient implements AutoCloseable {
 
     /**
      * Books a truck, or extends or confirms its hold. Draw each new {@code hold_id} at random, as from {@link
-     * java.util.UUID#randomUUID}. After UNKNOWN, repeat the request or release that id. Any other failure means that this call
+     * java.util.UUID#randomUUID}. After UNKNOWN, repeat the request with this client or release that id. Any other failure means that this call
      * has changed nothing.
      */
     public HoldResponse holdTruck(HoldRequest request) {
         Utf8Fields.requireEncodable("truck_id", request.getTruckId());
         Utf8Fields.requireEncodable("hold_id", request.getHoldId());
-        var attempts = new HoldAttempts(request, new ElapsedClock(System::nanoTime, System::currentTimeMillis));
+        var attempts = new HoldAttempts(
+                request, unsettledHolds, new ElapsedClock(System::nanoTime, System::currentTimeMillis));
         try {
-            return callWithRetries(attempts::sendAttempt, attempts::mayRetry);
+            return callWithRetries(attempts::sendAttempt, attempts::mayRetry, 0);
         } catch (StatusRuntimeException e) {
             throw attempts.settleFailure(e, this::releaseHold);
         }
@@ -169,7 +170,9 @@ public final class SkylineClient implements AutoCloseable {
     public HoldResponse releaseHold(ReleaseRequest request) {
         Utf8Fields.requireEncodable("truck_id", request.getTruckId());
         Utf8Fields.requireEncodable("hold_id", request.getHoldId());
-        return callWithRetries(stub -> stub.releaseHold(request));
+        HoldResponse response = callWithRetries(stub -> stub.releaseHold(request));
+        unsettledHolds.remove(request);
+        return response;
     }
 
     /**
@@ -258,41 +261,31 @@ public final class SkylineClient implements AutoCloseable {
 
     /** Retries until the first page arrives. Closing the stream cancels the call. */
     private <P> Stream<P> streamPages(Function<SkylineBlockingStub, Iterator<P>> call) {
-        Context.CancellableContext context = Context.current().withCancellation();
-        Context previous = context.attach();
-        try {
-            Iterator<P> pages = callWithRetries(stub -> {
-                Iterator<P> attempt = call.apply(stub.withDeadline(null));
-                return attempt.hasNext() ? attempt : Collections.emptyIterator();
-            });
-            return Streams.stream(pages).onClose(context::close);
-        } catch (RuntimeException e) {
-            context.close();
-            throw e;
-        } finally {
-            context.detach(previous);
-        }
+        return retryAttempts(
+                (gateway, timeoutNanos) -> gateways.openPageStream(gateway, timeoutNanos, call), () -> true, 0);
     }
 
     private <T> T callWithRetries(Function<SkylineBlockingStub, T> call) {
-        return callWithRetries(call, () -> true);
+        return callWithRetries(call, () -> true, 0);
     }
 
-    /** {@code allowsRetry} is asked before each retry. */
-    private <T> T callWithRetries(Function<SkylineBlockingStub, T> call, BooleanSupplier allowsRetry) {
-        return callWithRetries(call, allowsRetry, 0);
-    }
-
-    /** The gateway may hold each attempt for {@code waitNanos} on purpose. */
     private <T> T callWithRetries(Function<SkylineBlockingStub, T> call, BooleanSupplier allowsRetry, long waitNanos) {
+        return retryAttempts(
+                (gateway, timeoutNanos) -> gateways.callGateway(gateway, timeoutNanos, call), allowsRetry, waitNanos);
+    }
+
+    /**
+     * {@code allowsRetry} is asked before each retry. The gateway may hold each attempt for {@code waitNanos} on purpose. A single
+     * URL has an attempt timeout too, because it may be that of a load balancer.
+     */
+    private <T> T retryAttempts(BiFunction<Gateway, Long, T> attempt, BooleanSupplier allowsRetry, long waitNanos) {
         long deadlineNanos = System.nanoTime() + options.timeout.toNanos() + waitNanos;
-        // With one gateway there is no other to fail over to.
-        long attemptNanos = (options.urls.size() == 1 ? options.timeout : options.attemptTimeout).toNanos() + waitNanos;
+        long attemptNanos = options.attemptTimeout.toNanos() + waitNanos;
         for (int attemptCount = 1; ; attemptCount++) {
             Gateway gateway = gateways.selectForRequest();
             long timeoutNanos = Math.min(attemptNanos, deadlineNanos - System.nanoTime());
             try {
-                return gateways.callGateway(gateway, timeoutNanos, call);
+                return attempt.apply(gateway, timeoutNanos);
             } catch (StatusRuntimeException e) {
                 Status status = Failures.classifyFailure(e);
                 long backoffNanos = RetryPolicy.computeBackoffNanos(attemptCount);

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import io.grpc.StatusRuntimeException;
@@ -83,12 +84,24 @@ final class DeadConnectionTest {
         }
     }
 
-    /** Such a call has no attempt timeout. A ping fails after 12 s, and gRPC's default ping timeout would need 30 s. */
     @Test
     void callToTheOnlyGatewayIsRetriedOnANewConnection() {
         try (var client =
                 new SkylineClient(new ClientOptions(List.of(proxyUrl)).setAttemptTimeout(Duration.ofSeconds(1)))) {
             client.querySkyline(QUERY);
+            generation.incrementAndGet();
+
+            assertThat(client.querySkyline(QUERY)).isEqualTo(ANSWER);
+        }
+    }
+
+    /** HAProxy stops reading a whole connection while one of its streams is not consumed. */
+    @Test
+    void callDoesNotShareTheConnectionOfAnExport() {
+        gateway.exportHandler = _ -> ExportPage.getDefaultInstance();
+        try (var client = new SkylineClient(
+                        new ClientOptions(List.of(proxyUrl)).setTimeout(TIMEOUT).setAttemptTimeout(TIMEOUT));
+                Stream<ExportPage> _ = client.exportFleet()) {
             generation.incrementAndGet();
 
             assertThat(client.querySkyline(QUERY)).isEqualTo(ANSWER);

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.client;
 
+import com.dellwyn.skyline.api.ExportPage;
+import com.dellwyn.skyline.api.ExportRequest;
 import com.dellwyn.skyline.api.PackedFrames;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.SkylineRequest;
@@ -34,6 +36,7 @@ import java.util.function.Supplier;
 class FakeGateway extends SkylineGrpc.SkylineImplBase implements AutoCloseable {
     volatile Function<UpdateRequest, UpdateResponse> updateHandler = _ -> null;
     volatile Function<SkylineRequest, SkylineResponse> queryHandler = _ -> null;
+    volatile Function<ExportRequest, ExportPage> exportHandler = _ -> null;
 
     volatile Supplier<Int32Value> healthHandler = () -> HealthCheck.SERVING;
     volatile Int32Value partitionsHealth = HealthCheck.SERVING;
@@ -98,6 +101,11 @@ class FakeGateway extends SkylineGrpc.SkylineImplBase implements AutoCloseable {
     @Override
     public void querySkyline(SkylineRequest request, StreamObserver<SkylineResponse> observer) {
         respond(queryHandler, request, observer);
+    }
+
+    @Override
+    public void exportFleet(ExportRequest request, StreamObserver<ExportPage> observer) {
+        respond(exportHandler, request, observer);
     }
 
     @Override

@@ -22,7 +22,7 @@ final class HoldAttemptsTest {
     private static final HoldRequest REQUEST =
             HoldRequest.newBuilder().setTruckId("T").setHoldId("a").build();
 
-    /** The gateway repeats its last status. */
+    /** The gateway repeats its last status. The caller repeats its call until the gateway has sent each one. */
     @ParameterizedTest
     @CsvSource({
         "ALREADY_EXISTS, OK, ALREADY_EXISTS, 0",
@@ -30,7 +30,11 @@ final class HoldAttemptsTest {
         "UNAVAILABLE OK, OK, OK, 0",
         "UNAVAILABLE ALREADY_EXISTS, OK, ALREADY_EXISTS, 1",
         "UNAVAILABLE NOT_FOUND, UNAUTHENTICATED, UNKNOWN, 1",
-        "UNAVAILABLE UNAUTHENTICATED, OK, UNKNOWN, 0"
+        "UNAVAILABLE UNAUTHENTICATED, OK, UNKNOWN, 0",
+        "UNAVAILABLE UNAUTHENTICATED ALREADY_EXISTS, OK, ALREADY_EXISTS, 1",
+        "UNAVAILABLE UNAUTHENTICATED ALREADY_EXISTS NOT_FOUND, OK, NOT_FOUND, 1",
+        "UNAVAILABLE UNAUTHENTICATED UNAUTHENTICATED, OK, UNKNOWN, 0",
+        "UNAVAILABLE UNAUTHENTICATED OK PERMISSION_DENIED, OK, PERMISSION_DENIED, 0"
     })
     void refusalMeansThatNoAttemptCanHoldTheTruck(
             String holdCodes, Status.Code releaseCode, Status.Code expectedCode, int expectedReleaseCount) {
@@ -52,10 +56,15 @@ final class HoldAttemptsTest {
                         sendStatus(releaseCode, observer);
                     }
                 };
-                var client = new SkylineClient(gateway.getUrl())) {
-            client.holdTruck(REQUEST);
-        } catch (StatusRuntimeException e) {
-            code = e.getStatus().getCode();
+                var client = new SkylineClient(
+                        new ClientOptions(List.of(gateway.getUrl())).setAttemptTimeout(Duration.ofMinutes(1)))) {
+            while (holdCount.get() < codes.size()) {
+                try {
+                    client.holdTruck(REQUEST);
+                } catch (StatusRuntimeException e) {
+                    code = e.getStatus().getCode();
+                }
+            }
         }
 
         assertThat(code).isEqualTo(expectedCode);
@@ -65,7 +74,8 @@ final class HoldAttemptsTest {
     @Test
     void suspensionOfTheMachineEndsTheRetries() {
         var systemTimeMs = new AtomicLong();
-        var attempts = new HoldAttempts(REQUEST, new ElapsedClock(() -> 0, systemTimeMs::get));
+        var attempts = new HoldAttempts(
+                REQUEST, HoldAttempts.createUnsettledHolds(), new ElapsedClock(() -> 0, systemTimeMs::get));
 
         systemTimeMs.set(Duration.ofMinutes(9).toMillis());
         assertThat(attempts.mayRetry()).isTrue();

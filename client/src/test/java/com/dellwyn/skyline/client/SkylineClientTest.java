@@ -3,6 +3,7 @@ package com.dellwyn.skyline.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.Update;
@@ -77,6 +78,23 @@ final class SkylineClientTest {
                     assertThat(result.get()).isTrue();
                 }
             }
+        }
+    }
+
+    /** A load balancer answers pings itself, and passes the first request of each kind to a silent gateway. */
+    @Test
+    void repeatsAnUnansweredCallToTheOnlyUrl() {
+        var queryCount = new AtomicInteger();
+        var exportCount = new AtomicInteger();
+        try (var balancer = new FakeGateway();
+                var client = new SkylineClient(new ClientOptions(List.of(balancer.getUrl()))
+                        .setTimeout(Duration.ofMinutes(1))
+                        .setAttemptTimeout(Duration.ofMillis(200)))) {
+            balancer.queryHandler = _ -> queryCount.getAndIncrement() == 0 ? null : ANSWER;
+            balancer.exportHandler = _ -> exportCount.getAndIncrement() == 0 ? null : ExportPage.getDefaultInstance();
+
+            assertThat(client.querySkyline(QUERY)).isEqualTo(ANSWER);
+            assertThat(client.exportFleet()).hasSize(1);
         }
     }
 
