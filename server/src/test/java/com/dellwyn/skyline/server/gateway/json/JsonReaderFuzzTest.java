@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.ExplainRequest;
 import com.dellwyn.skyline.api.GetTruckRequest;
+import com.dellwyn.skyline.api.NameList;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.WatchCommand;
@@ -18,6 +19,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -126,6 +128,7 @@ final class JsonReaderFuzzTest {
 
     private static String printMessage(Message message) throws InvalidProtocolBufferException {
         return JsonFormat.printer()
+                .includingDefaultValueFields(Set.copyOf(NameList.getDescriptor().getFields()))
                 .preservingProtoFieldNames()
                 .omittingInsignificantWhitespace()
                 .print(message);
