@@ -15,11 +15,11 @@ import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.api.json.JsonReader;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.Message;
-import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -201,9 +201,8 @@ final class GoldenClusterTest {
         return Update.newBuilder().setTruckId(truckId).setObservedAtMs(TIME_MS + offsetMs);
     }
 
-    private static <B extends Message.Builder> B parseJson(JsonNode json, B builder) throws IOException {
-        JsonFormat.parser().merge(json.toString(), builder);
-        return builder;
+    private static <B extends Message.Builder> B parseJson(JsonNode json, B builder) {
+        return JsonReader.mergeObject(json, builder);
     }
 
     /** Returns the recorded responses. */
