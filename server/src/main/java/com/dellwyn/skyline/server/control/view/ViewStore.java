@@ -241,7 +241,7 @@ public final class ViewStore implements Supplier<ClusterView> {
     /**
      * Returns the nodes that a group's only voter must hear from at a start, because its disk may be from before the group
      * grew. Those are the {@code seedIds}, or the members if it has the only copy of a partition and no other seed.
-     * A drained member does not count: control keeps it only so that the cluster can grow again.
+     * A member that a recovery has lost, and that has been drained, does not count.
      */
     public List<Integer> listWitnessIds(List<Integer> seedIds) {
         ClusterState state = view.getState();
@@ -250,14 +250,15 @@ public final class ViewStore implements Supplier<ClusterView> {
                         .anyMatch(group -> StateView.getVoterNodeIds(group).equals(seedIds));
         return needsMembers || state.getMembersCount() == 1
                 ? state.getMembersList().stream()
-                        .filter(member -> !isDrained(member, state))
+                        .filter(member -> !isLostAndDrained(member, state))
                         .map(Member::getNodeId)
                         .toList()
                 : seedIds;
     }
 
-    private static boolean isDrained(Member member, ClusterState state) {
+    private static boolean isLostAndDrained(Member member, ClusterState state) {
         return member.getDraining()
+                && state.getGeneration().getLostNodeIdsList().contains(member.getNodeId())
                 && Stream.concat(Stream.of(state.getControlGroup()), state.getPartitionsList().stream())
                         .noneMatch(group -> StateView.getHostNodeIds(group).contains(member.getNodeId()));
     }
