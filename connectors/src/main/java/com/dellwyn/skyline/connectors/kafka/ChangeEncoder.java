@@ -54,6 +54,12 @@ final class ChangeEncoder {
                 new ConnectHeaders().addLong(VERSION_HEADER, change.getVersion()));
     }
 
+    /** Its value is not null, so that a transform that drops tombstones keeps it. */
+    static SourceRecord createHeartbeat(String topic, Map<String, ?> partition, Map<String, ?> offset) {
+        Change change = Change.newBuilder().setTruck(Truck.getDefaultInstance()).build();
+        return createRecord(topic, change, partition, offset);
+    }
+
     private static SchemaBuilder createSchema(Descriptor type) {
         if (type.equals(NameList.getDescriptor())) {
             return SchemaBuilder.array(Schema.STRING_SCHEMA);

@@ -2,18 +2,15 @@ package com.dellwyn.skyline.connectors.kafka;
 
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.ChangePage;
-import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.function.LongSupplier;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +18,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the export and then the feed, a page at a time. Only a page's last record has the offset that follows the page. An
+ * Reads the export and the feed, a page at a time. Only a page's last change has the offset that follows the page. An
  * interrupted export starts again at a later cut, so it takes no truck back.
  */
 final class FleetReader {
     private static final Logger LOGGER = LoggerFactory.getLogger(FleetReader.class);
     static final Map<String, String> SOURCE_PARTITION = Map.of("feed", "fleet");
     private static final String CUT_KEY = "after";
+    private static final String TOPIC_KEY = "topic";
     private static final Duration FEED_WAIT = Duration.ofSeconds(1);
     private static final long RETRY_DELAY_MS = 1_000;
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(10);
@@ -35,20 +33,21 @@ final class FleetReader {
 
     private final SkylineClient client;
     private final String topic;
+    private final LongSupplier monotonicNanos;
 
     /** The topic has every change through this cut. It is empty until an export is complete. */
     private List<Long> cut = List.of();
 
-    private @Nullable Stream<ExportPage> export;
-    private Iterator<ExportPage> exportPages = Collections.emptyIterator();
-    private long exportedCount;
-    private long lastRecordNanos = System.nanoTime();
+    private @Nullable ExportReader export;
+    private long lastRecordNanos;
 
-    /** {@code offset} is the last one that the worker has stored for {@link #SOURCE_PARTITION}. */
-    FleetReader(SkylineClient client, String topic, @Nullable Map<String, Object> offset) {
+    /** {@code offset} is the last one that the worker has stored for {@link #SOURCE_PARTITION}. That of another topic is ignored. */
+    FleetReader(SkylineClient client, String topic, @Nullable Map<String, ?> offset, LongSupplier monotonicNanos) {
         this.client = client;
         this.topic = topic;
-        if (offset != null) {
+        this.monotonicNanos = monotonicNanos;
+        lastRecordNanos = monotonicNanos.getAsLong();
+        if (offset != null && (!offset.containsKey(TOPIC_KEY) || topic.equals(offset.get(TOPIC_KEY)))) {
             cut = Splitter.on(',')
                     .omitEmptyStrings()
                     .splitToStream(String.valueOf(offset.get(CUT_KEY)))
@@ -60,10 +59,7 @@ final class FleetReader {
     /** Returns no records while the cluster is unavailable, and at most a heartbeat while it is idle. */
     List<SourceRecord> readPage() throws InterruptedException {
         try {
-            if (cut.isEmpty()) {
-                return readExportPage();
-            }
-            ChangePage page = client.readChanges(cut, FEED_WAIT);
+            ChangePage page = cut.isEmpty() ? readExportPage() : client.readChanges(cut, FEED_WAIT);
             return createRecords(page.getChangesList(), page.getThroughList());
         } catch (StatusRuntimeException e) {
             closeExport();
@@ -71,9 +67,10 @@ final class FleetReader {
                 case PERMISSION_DENIED, UNAUTHENTICATED ->
                     throw new ConnectException("the cluster refuses skyline.token: " + e.getMessage());
                 case OUT_OF_RANGE, INVALID_ARGUMENT ->
-                    throw new ConnectException("the feed cannot continue at this connector's offset. To publish a new"
-                            + " export, stop the connector, delete its offsets, and resume it. Cause: "
-                            + e.getMessage());
+                    throw new ConnectException("the feed cannot continue at this connector's offset. The connector was"
+                            + " further behind than policy.feed_retention_seconds, or the cluster was restored. To publish"
+                            + " a new export, set a new topic, or stop the connector, delete its offsets, and resume it."
+                            + " Cause: " + e.getMessage());
                 default -> LOGGER.warn("Retrying after {}", e.getMessage());
             }
             Thread.sleep(RETRY_DELAY_MS);
@@ -81,25 +78,15 @@ final class FleetReader {
         }
     }
 
-    private List<SourceRecord> readExportPage() {
+    private ChangePage readExportPage() {
         if (export == null) {
-            export = client.exportFleet();
-            exportPages = export.iterator();
-            exportedCount = 0;
+            export = new ExportReader(client, monotonicNanos);
         }
-        ExportPage page = exportPages.next();
-        List<Change> changes = new ArrayList<>();
-        page.getTrucksList().forEach(truck -> changes.add(ChangeEncoder.convertExportedTruck(truck)));
-        // An earlier attempt may have published a truck that has been removed since.
-        page.getAbsentTrucksList()
-                .forEach(truck -> changes.add(
-                        Change.newBuilder().setTruckId(truck.getTruckId()).build()));
-        exportedCount += changes.size();
-        if (exportedCount < page.getTotalTruckCount() + page.getTotalAbsentTruckCount()) {
-            return createRecords(changes, cut);
+        ChangePage page = export.readPage();
+        if (page.getThroughCount() > 0) {
+            closeExport();
         }
-        closeExport();
-        return createRecords(changes, page.getCutList());
+        return page;
     }
 
     private void closeExport() {
@@ -111,28 +98,27 @@ final class FleetReader {
 
     private List<SourceRecord> createRecords(List<Change> changes, List<Long> nextCut) {
         Map<String, String> offset = createOffset(cut);
-        List<SourceRecord> records = new ArrayList<>(changes.size());
+        Map<String, String> nextOffset = createOffset(nextCut);
+        List<SourceRecord> records = new ArrayList<>(changes.size() + 1);
         for (Change change : changes) {
             boolean isLast = records.size() == changes.size() - 1;
-            records.add(ChangeEncoder.createRecord(
-                    topic, change, SOURCE_PARTITION, isLast ? createOffset(nextCut) : offset));
+            records.add(ChangeEncoder.createRecord(topic, change, SOURCE_PARTITION, isLast ? nextOffset : offset));
         }
-        if (records.isEmpty() && System.nanoTime() - lastRecordNanos >= HEARTBEAT_INTERVAL.toNanos()) {
-            // The worker stores an offset only with a record, and an idle fleet's last offset would leave the feed.
-            records.add(ChangeEncoder.createRecord(
-                    topic + HEARTBEAT_TOPIC_SUFFIX,
-                    Change.getDefaultInstance(),
-                    SOURCE_PARTITION,
-                    createOffset(nextCut)));
+        // The worker stores an offset only with a record. An idle fleet has none, and a transform may drop a tombstone.
+        long nowNanos = monotonicNanos.getAsLong();
+        if (changes.isEmpty()
+                ? nowNanos - lastRecordNanos >= HEARTBEAT_INTERVAL.toNanos()
+                : !changes.get(changes.size() - 1).hasTruck()) {
+            records.add(ChangeEncoder.createHeartbeat(topic + HEARTBEAT_TOPIC_SUFFIX, SOURCE_PARTITION, nextOffset));
         }
         if (!records.isEmpty()) {
-            lastRecordNanos = System.nanoTime();
+            lastRecordNanos = nowNanos;
         }
         cut = nextCut;
         return records;
     }
 
-    private static Map<String, String> createOffset(List<Long> cut) {
-        return Map.of(CUT_KEY, Joiner.on(',').join(cut));
+    private Map<String, String> createOffset(List<Long> cut) {
+        return Map.of(CUT_KEY, Joiner.on(',').join(cut), TOPIC_KEY, topic);
     }
 }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.connectors.kafka;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.sink.SinkConnector;
@@ -18,7 +19,17 @@ public final class SkylineSinkConnector extends SinkConnector {
 
     @Override
     public ConfigDef config() {
-        return ConnectionSettings.createDefinition();
+        return SinkSettings.createDefinition();
+    }
+
+    @Override
+    public Config validate(Map<String, String> properties) {
+        Config config = super.validate(properties);
+        // The worker validates its own settings, so their errors are reported under one of this connector's.
+        config.configValues().stream()
+                .filter(value -> value.name().equals(SinkSettings.ALLOW_UNCOMMITTED))
+                .forEach(value -> SinkSettings.findErrors(properties).forEach(value::addErrorMessage));
+        return config;
     }
 
     @Override

@@ -48,6 +48,7 @@ public final class SkylineSinkTask extends SinkTask {
     private SkylineClient client;
     private UpdateWriter writer;
     private boolean toleratesErrors;
+    private boolean usesJsonConverter;
     private int pendingCount;
     private long nextWarningMs = Long.MIN_VALUE;
 
@@ -58,6 +59,8 @@ public final class SkylineSinkTask extends SinkTask {
 
     @Override
     public void start(Map<String, String> properties) {
+        SinkSettings.checkSettings(properties);
+        usesJsonConverter = SinkSettings.usesJsonConverter(properties);
         toleratesErrors = "all".equalsIgnoreCase(properties.get("errors.tolerance"));
         client = ConnectionSettings.createClient(properties);
         writer = client.openWriter();
@@ -75,11 +78,13 @@ public final class SkylineSinkTask extends SinkTask {
         records.forEach(record -> submitRecord(record, nowMs));
     }
 
+    /** After a rebalance, {@code consumedOffsets} can be past records that this task has refused or never received. */
     @Override
     public Map<TopicPartition, OffsetAndMetadata> preCommit(Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {
-        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(consumedOffsets);
-        progressByPartition.forEach((partition, progress) ->
-                offsets.replace(partition, new OffsetAndMetadata(progress.findRestartOffset())));
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+        progressByPartition.forEach(
+                (partition, progress) -> offsets.put(partition, new OffsetAndMetadata(progress.findRestartOffset())));
+        offsets.keySet().retainAll(consumedOffsets.keySet());
         return offsets;
     }
 
@@ -105,6 +110,9 @@ public final class SkylineSinkTask extends SinkTask {
         PartitionProgress.Entry entry = progress.addRecord(offset, record.timestamp(), nowMs);
         Update update;
         try {
+            if (usesJsonConverter && record.value() == null) {
+                NullValues.checkRemoval(record);
+            }
             update = UpdateDecoder.decodeUpdate(record.key(), record.value());
             if (!update.hasObservedAtMs()) {
                 long timeMs = entry.assignTimeMs(update.getTruckId());

@@ -36,7 +36,8 @@ public final class SkylineSourceTask extends SourceTask {
         reader = new FleetReader(
                 client,
                 Objects.requireNonNull(properties.get(SkylineSourceConnector.TOPIC)),
-                context.offsetStorageReader().offset(FleetReader.SOURCE_PARTITION));
+                context.offsetStorageReader().offset(FleetReader.SOURCE_PARTITION),
+                System::nanoTime);
         nextPage = executor.submit(reader::readPage);
     }
 

@@ -10,9 +10,12 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
+import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
@@ -22,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class UpdateDecoder {
     private static final ObjectMapper MAPPER =
             new ObjectMapper().registerModule(new SimpleModule().addSerializer(Struct.class, new StructSerializer()));
+
+    /** A JSON string, object or array, or the control characters and invalid UTF-8 of a binary number or an Avro record. */
+    private static final Pattern SERIALIZED_KEY = Pattern.compile("^\\s*(\".*\"|\\{.*}|\\[.*])\\s*$|[\\p{Cc}\\uFFFD]");
+
+    private static final int MAX_QUOTED_KEY_LENGTH = 80;
 
     private static final class StructSerializer extends JsonSerializer<Struct> {
         @Override
@@ -70,10 +78,16 @@ final class UpdateDecoder {
 
     private static String decodeTruckId(@Nullable Object key) {
         if (key instanceof byte[] bytes && ByteString.copyFrom(bytes).isValidUtf8()) {
-            return new String(bytes, UTF_8);
+            return decodeTruckId(new String(bytes, UTF_8));
         }
         if (key instanceof String || key instanceof Integer || key instanceof Long) {
-            return key.toString();
+            String truckId = key.toString();
+            if (SERIALIZED_KEY.matcher(truckId).find()) {
+                throw new DataException(("the value has no truck_id, and the key %s looks like JSON or binary data;"
+                                + " expected the id as plain text, or a key.converter that reads this format")
+                        .formatted(new TextNode(Ascii.truncate(truckId, MAX_QUOTED_KEY_LENGTH, "..."))));
+            }
+            return truckId;
         }
         throw new DataException("the value has no truck_id, and the key is %s; expected an integer or UTF-8 text"
                 .formatted(key == null ? "null" : "a " + key.getClass().getSimpleName()));

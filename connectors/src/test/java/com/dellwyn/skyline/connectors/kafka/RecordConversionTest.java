@@ -18,6 +18,8 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Timestamp;
 import org.apache.kafka.connect.errors.DataException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RecordConversionTest {
     private static final Update TRUCK = Update.newBuilder()
@@ -61,6 +63,18 @@ final class RecordConversionTest {
     void nullValueRemovesTheTruckOfItsKey() {
         assertThat(decodeUpdate("T7", null))
                 .isEqualTo(Update.newBuilder().setTruckId("T7").setRemove(true).build());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"T1\"", "{\"truck_id\":\"T2\"}", "[7]", "\0\0\0A", "A\uFFFD"})
+    void serializedKeyIsNoTruckId(String key) {
+        for (Object form : List.of(key, key.getBytes(UTF_8))) {
+            assertThatThrownBy(() -> decodeUpdate(form, null))
+                    .isInstanceOf(DataException.class)
+                    .hasMessageContaining("looks like JSON or binary data");
+            assertThat(decodeUpdate(form, "{\"truck_id\": \"T7\"}").getTruckId())
+                    .isEqualTo("T7");
+        }
     }
 
     @Test
