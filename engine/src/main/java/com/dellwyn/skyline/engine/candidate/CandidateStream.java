@@ -26,7 +26,7 @@ final class CandidateStream {
     private static final double LARGE_CHANGE_SHARE = 1.0 / 8;
 
     final Area area;
-    final SlotChanges changes = new SlotChanges();
+    final SlotChanges changes;
 
     /** The index in its {@link StreamSet}, or -1 before it is added. */
     int index = -1;
@@ -44,6 +44,11 @@ final class CandidateStream {
     private boolean isFirstSweep;
 
     CandidateStream(Area area, TruckStore trucks, ShippingCounters counters) {
+        this(area, trucks, counters, new SlotChanges());
+    }
+
+    CandidateStream(Area area, TruckStore trucks, ShippingCounters counters, SlotChanges changes) {
+        this.changes = changes;
         this.trucks = trucks;
         this.area = area;
         this.counters = counters;

@@ -40,6 +40,12 @@ final class LocalPruner {
     /** The index, the state and the witnesses of a truck. SourceMemoryTest compares it with their arrays. */
     static final long BYTES_PER_TRUCK = 230;
 
+    /** The state of a truck without a certificate, and its entries in the lists of a review. */
+    static final long MIN_BYTES_PER_TRUCK = 110;
+
+    /** The arrays grow by about this share at a time. */
+    private static final double GROWTH_SHARE = 0.25;
+
     /** The buffers of one finder. */
     private static final int FIXED_BYTES = 16 << 10;
 
@@ -68,6 +74,9 @@ final class LocalPruner {
 
     private final IntArrayList slotBuffer = new IntArrayList();
     private int truckCount;
+
+    /** The number of trucks for which memory has been reserved. */
+    private int reservedTruckCount;
 
     /** Each started stream of {@code streams} must be up to date with {@code trucks}. */
     LocalPruner(
@@ -103,6 +112,7 @@ final class LocalPruner {
         }
         changedRows.clear();
         reviewQueuedRows(true);
+        reservedTruckCount = truckCount;
     }
 
     /** Sets the truck in {@code slot}, which the store already has, or removes it if {@code truck} is null. */
@@ -178,6 +188,17 @@ final class LocalPruner {
 
     int getTruckCount() {
         return truckCount;
+    }
+
+    /** Returns whether the trucks that were added, and the next growth of the arrays, fit in {@code budget}. */
+    boolean tryReserveGrowth(PrunerBudget budget) {
+        if (truckCount <= reservedTruckCount) {
+            return true;
+        }
+        int addedCount = truckCount - reservedTruckCount + (int) (GROWTH_SHARE * truckCount);
+        reservedTruckCount += addedCount;
+        return budget.tryReserveStreamBytes(
+                addedCount * (hasCertificates ? BYTES_PER_TRUCK : MIN_BYTES_PER_TRUCK), !selector.selectsAll());
     }
 
     /** Returns the heap usage between batches, without that of the streams. */

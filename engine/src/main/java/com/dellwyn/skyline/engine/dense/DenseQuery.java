@@ -29,6 +29,9 @@ public final class DenseQuery {
     @Nullable
     Int2DoubleOpenHashMap members;
 
+    /** The heap usage of {@link #members}, as the evaluator has counted it. */
+    long memberBytes;
+
     DenseQuery(Request request) {
         this.request = request;
     }

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.LongPredicate;
 
 /**
  * A growable buffer of changes to the slots of one candidate stream. A change gives a slot a candidate or empties it.
@@ -28,16 +29,36 @@ public final class SlotChanges {
         void onEmpty(int slot);
     }
 
+    private final LongPredicate reservation;
     private ByteBuffer buffer = wrap(NONE);
     private int previousLength;
+    private long refusedBytes;
+
+    public SlotChanges() {
+        this(_ -> true);
+    }
+
+    /** {@code reservation} gets the bytes that a larger buffer and its drained copy add, and returns whether they fit. */
+    public SlotChanges(LongPredicate reservation) {
+        this.reservation = reservation;
+    }
 
     public void addCandidate(int slot, byte[] truck) {
-        addHeader(slot, truck.length).put(truck);
+        if (tryAddHeader(slot, truck.length)) {
+            buffer.put(truck);
+        }
     }
 
     /** The same for the truck that {@code trucks} has in {@code slot}. */
     public void addCandidate(int slot, TruckStore trucks) {
-        trucks.writeTruck(slot, addHeader(slot, trucks.getByteCount(slot)));
+        if (tryAddHeader(slot, trucks.getByteCount(slot))) {
+            trucks.writeTruck(slot, buffer);
+        }
+    }
+
+    /** Returns the capacity that did not fit, or 0. From then on all changes are discarded, so the stream must end. */
+    public long getRefusedBytes() {
+        return refusedBytes;
     }
 
     public long countBytes() {
@@ -45,7 +66,7 @@ public final class SlotChanges {
     }
 
     public void addEmpty(int slot) {
-        addHeader(slot, 0);
+        tryAddHeader(slot, 0);
     }
 
     public boolean isEmpty() {
@@ -87,12 +108,26 @@ public final class SlotChanges {
         }
     }
 
-    private ByteBuffer addHeader(int slot, int bodyLength) {
-        if (buffer.remaining() < HEADER_BYTES + bodyLength) {
-            buffer = wrap(new byte[2 * buffer.position() + HEADER_BYTES + bodyLength])
-                    .put(buffer.flip());
+    private boolean tryAddHeader(int slot, int bodyLength) {
+        if (buffer.remaining() < HEADER_BYTES + bodyLength && !tryGrowBuffer(HEADER_BYTES + bodyLength)) {
+            return false;
         }
-        return buffer.putInt(slot).putShort((short) bodyLength);
+        buffer.putInt(slot).putShort((short) bodyLength);
+        return true;
+    }
+
+    private boolean tryGrowBuffer(int byteCount) {
+        if (refusedBytes > 0) {
+            return false;
+        }
+        int capacity = 2 * buffer.position() + byteCount;
+        if (capacity > RETAINED_CAPACITY && !reservation.test(2L * (capacity - buffer.capacity()))) {
+            refusedBytes = capacity;
+            buffer = wrap(NONE);
+            return false;
+        }
+        buffer = wrap(new byte[capacity]).put(buffer.flip());
+        return true;
     }
 
     private static ByteBuffer wrap(byte[] bytes) {

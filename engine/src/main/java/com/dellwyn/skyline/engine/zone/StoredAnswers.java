@@ -31,8 +31,9 @@ final class StoredAnswers {
 
     private static final int PAIRS_PER_TASK = 256;
 
-    /** Bounds what workers hold back until they are flushed. */
-    private static final int MAX_WAVE_PAIR_COUNT = 1 << 18;
+    /** Bounds what workers hold back until they are flushed. A pair's watch takes up to 2 KB, so a wave takes at most 1/16 of the heap. */
+    private static final int MAX_WAVE_PAIR_COUNT =
+            Math.clamp(Runtime.getRuntime().maxMemory() / (32 << 10), 1 << 12, 1 << 18);
 
     private record Change(Query query, int owner, double value) {}
 

@@ -10,6 +10,8 @@ import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -74,6 +76,53 @@ final class SourceMemoryTest {
         assertThat(measureBytes() - initialBytes).isBetween(0L, certificateBytes * 2 / 5);
     }
 
+    @Test
+    void filterWhosePrunerDoesNotFitIsRefused() {
+        subscribeZone("");
+        long initialBytes = measureBytes();
+        recorder.isExhausted = true;
+        recorder.refusesFilters = true;
+
+        subscribeNames();
+
+        assertThat(recorder.refusedSubscriptions).hasSize(NAME_COUNT).doesNotContain("");
+        assertThat(measureBytes()).isCloseTo(initialBytes, withinPercentage(2));
+    }
+
+    @Test
+    void filtersThatOutgrowTheBudgetAreRefusedWithinTheEntry() {
+        subscribeZone("");
+        subscribeNames();
+        recorder.refusesFilters = true;
+        long initialBytes = source.countBytes();
+
+        replaceTrucks(TRUCK_COUNT, 2 * TRUCK_COUNT);
+
+        assertThat(source.countBytes()).isLessThan(initialBytes * 3 / 2);
+        source.sealBatches();
+        assertThat(recorder.refusedSubscriptions).hasSize(NAME_COUNT).doesNotContain("");
+    }
+
+    @Test
+    void streamWhoseBatchDoesNotFitIsRefusedInsteadOfSealed() {
+        subscribeZone("");
+        subscribeZone("name0");
+        recorder.refusesFilters = true;
+        recorder.sealedSubscriptions.clear();
+
+        replaceTrucks(0, TRUCK_COUNT);
+        source.sealBatches();
+
+        assertThat(recorder.refusedSubscriptions).containsExactly("name0");
+        assertThat(recorder.sealedSubscriptions).containsExactly("");
+    }
+
+    private void replaceTrucks(int firstSlot, int endSlot) {
+        int[] slots = IntStream.range(firstSlot, endSlot).toArray();
+        source.applyEntry(
+                1, slots, IntStream.of(slots).mapToObj(this::createRecord).toArray(byte[][]::new), Map.of());
+    }
+
     private void subscribeNames() {
         IntStream.range(0, NAME_COUNT).forEach(index -> subscribeZone("name" + index));
     }
@@ -99,6 +148,9 @@ final class SourceMemoryTest {
     }
 
     private static final class Recorder implements PrunerBudget, CandidateSource.Sink<String> {
+        final List<String> sealedSubscriptions = new ArrayList<>();
+        final List<String> refusedSubscriptions = new ArrayList<>();
+        boolean refusesFilters;
         boolean isExhausted;
         long reservedBytes;
 
@@ -120,7 +172,19 @@ final class SourceMemoryTest {
                 long sequence,
                 long generation,
                 Map<Integer, Long> dependencies,
-                byte[] changes) {}
+                byte[] changes) {
+            sealedSubscriptions.add(subscription);
+        }
+
+        @Override
+        public boolean tryReserveStreamBytes(long byteCount, boolean isSecondary) {
+            return !(refusesFilters && isSecondary);
+        }
+
+        @Override
+        public void onRefused(String subscription, long byteCount) {
+            refusedSubscriptions.add(subscription);
+        }
 
         @Override
         public void onSealed() {}

@@ -18,10 +18,12 @@ import com.dellwyn.skyline.engine.stream.CutChanges;
 import com.dellwyn.skyline.engine.stream.PartitionSummary;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +72,23 @@ class MemoryUsageTest {
 
         assertThat(recorder.usage.queryBytes() - firstReportedBytes)
                 .isCloseTo(measureBytes() - firstBytes, withinPercentage(20));
+    }
+
+    @Test
+    void reportsTheMembersOfQueriesAmongDenseTrucks() {
+        putTrucks(1_500, slot -> createTruck(slot, Criteria.pack(1_000 + slot, 400, slot), 0, 32));
+        IntStream.range(0, 20).forEach(_ -> openQueryAmongTrucks());
+        assertThat(zone.getDenseTruckCount()).isEqualTo(1_500);
+        long firstBytes = measureBytes();
+        long firstReportedBytes = recorder.usage.queryBytes();
+        List<Query> queries =
+                Stream.generate(this::openQueryAmongTrucks).limit(100).toList();
+
+        assertThat(recorder.usage.queryBytes() - firstReportedBytes)
+                .isCloseTo(measureBytes() - firstBytes, withinPercentage(20));
+        long peakReportedBytes = recorder.usage.queryBytes();
+        queries.forEach(zone::closeQuery);
+        assertThat(peakReportedBytes - recorder.usage.queryBytes()).isGreaterThan(100L * 1_500 * 12);
     }
 
     @Test
@@ -184,6 +203,11 @@ class MemoryUsageTest {
     private void openQuery(int index) {
         Point pickup = Point.fromE7(LAT_E7 + 1_000_000 + 1_000 * index, LON_E7);
         zone.openQuery(new QueryParameters(pickup, 0.4, Criteria.WORST, Long.MAX_VALUE, false), recorder);
+    }
+
+    private Query openQueryAmongTrucks() {
+        Point pickup = Point.fromE7(LAT_E7 - random.nextInt(30_000), LON_E7);
+        return zone.openQuery(new QueryParameters(pickup, 0.4, Criteria.WORST, Long.MAX_VALUE, false), recorder);
     }
 
     private static final class Recorder implements MemoryBudget, AnswerSink, Upstream {

@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class ZoneFeed implements Upstream {
     private static final Logger LOG = LoggerFactory.getLogger(ZoneFeed.class);
 
+    /** The objects of a queued batch. A zone gets one per partition and epoch, also without changes. */
+    private static final int BATCH_OVERHEAD_BYTES = 96;
+
     final CutPacer pacer;
 
     private final ZoneKey key;
@@ -68,7 +71,7 @@ final class ZoneFeed implements Upstream {
     }
 
     void receiveBatch(CandidateBatch batch) {
-        if (!memory.tryChargeBatch(batch.changes().length)) {
+        if (!memory.tryChargeBatch(countBatchBytes(batch))) {
             return;
         }
         batches.add(batch);
@@ -127,9 +130,13 @@ final class ZoneFeed implements Upstream {
         for (CandidateBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
             assembler.growPartitionCount(links.getPartitionCount());
             assembler.receiveBatch(batch);
-            byteCount += batch.changes().length;
+            byteCount += countBatchBytes(batch);
         }
         memory.releaseBatches(byteCount);
+    }
+
+    private static long countBatchBytes(CandidateBatch batch) {
+        return BATCH_OVERHEAD_BYTES + (long) batch.changes().length;
     }
 
     private void flushFeedback() {

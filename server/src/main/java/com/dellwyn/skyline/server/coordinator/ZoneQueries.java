@@ -47,6 +47,8 @@ final class ZoneQueries {
      */
     private static final long ADMITTED_MEMORY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
 
+    private static final long BYTES_PER_WAITING_COMMAND = 400;
+
     private final Zone zone;
     private final ZoneAccount memory;
     private final Executor executor;
@@ -225,6 +227,7 @@ final class ZoneQueries {
     /** Ends a tick of the zone, with or without a new cut. */
     void finishTick() {
         history.discardExpired();
+        reportHistoryBytes();
         memory.finishTick();
         if (idleTickCount++ == 0) {
             gateways.values().forEach(this::queueGroupIfWaiting);
@@ -301,6 +304,7 @@ final class ZoneQueries {
         if (zone.isConsistent()) {
             gateways.values().forEach(queries -> queries.takeShadows(group));
         }
+        reportHistoryBytes();
         group.openIn(zone);
         finishEncoding();
         // An opening that delegates trucks also causes deltas for the queries of other gateways.
@@ -308,6 +312,13 @@ final class ZoneQueries {
                 .filter(GatewayQueries::hasUnsentDeltas)
                 .forEach(queries -> queries.publishCut(header));
         return group;
+    }
+
+    private void reportHistoryBytes() {
+        long waitingCount = gateways.values().stream()
+                .mapToLong(GatewayQueries::getWaitingCommandCount)
+                .sum();
+        memory.setHistoryBytes(history.countBytes() + BYTES_PER_WAITING_COMMAND * waitingCount);
     }
 
     /** Must follow each step of the zone that encodes deltas, before they are sent. */

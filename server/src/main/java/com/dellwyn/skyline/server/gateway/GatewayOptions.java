@@ -60,6 +60,12 @@ public record GatewayOptions(
 
     /** {@code maxUnsentBytes} is the sum over all watch streams past which those that do not read lose their share. */
     public record Limits(int maxRequestBytes, int maxQueriesPerStream, int maxConnections, long maxUnsentBytes) {
+        /** The heap usage of an idle connection. */
+        static final long BYTES_PER_CONNECTION = 8 << 10;
+
+        private static final long MAX_CONNECTION_COUNT =
+                Math.min(20_000, Runtime.getRuntime().maxMemory() / 6 / BYTES_PER_CONNECTION);
+
         public static final Limits DEFAULT = createDefault(FileDescriptors.getMaxCount());
 
         /** Clients leave a quarter of the file descriptors to the log, the snapshots and the peers. */
@@ -69,7 +75,7 @@ public record GatewayOptions(
             return new Limits(
                     32 << 20,
                     10_000,
-                    (int) Math.min(20_000, connectionCount),
+                    (int) Math.min(MAX_CONNECTION_COUNT, connectionCount),
                     Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 32));
         }
     }

@@ -11,6 +11,7 @@ import com.dellwyn.skyline.server.gateway.admission.RequestBudget;
 import com.dellwyn.skyline.server.gateway.connection.PartialCommandBudget;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.memory.BytePool;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.router.Fleet;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
@@ -74,6 +75,7 @@ public final class GatewayRole implements AutoCloseable {
             PeerChannels channels,
             Supplier<ClusterView> views,
             ClusterAdmin admin,
+            HeapLedger ledger,
             PrometheusMeterRegistry registry) {
         // Above the engine's priority: a loop that waits for a core looks to its clients like a failed gateway.
         eventLoops = EventLoopGroups.newEventLoopGroup(
@@ -98,6 +100,7 @@ public final class GatewayRole implements AutoCloseable {
                 registry,
                 limits.maxQueriesPerStream(),
                 limits.maxUnsentBytes(),
+                ledger,
                 admin::getClusterLoad);
         backlogs = new BacklogMonitor(runtime, channels, views);
         try {
@@ -105,13 +108,20 @@ public final class GatewayRole implements AutoCloseable {
                     .workerGroup(eventLoops, false)
                     .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION);
             RequestBudget budget = new RequestBudget(
-                    limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops, runtime::getMonotonicNs, registry);
+                    limits.maxRequestBytes(),
+                    ledger,
+                    fleet::checkBulkCapacity,
+                    eventLoops,
+                    runtime::getMonotonicNs,
+                    registry);
             registry.gauge("skyline.gateway.body.bytes", budget, RequestBudget::getHeldByteCount);
             ResponseBudget responses = new ResponseBudget(
-                    new BytePool(RESPONSE_LIMIT_FACTOR * limits.maxUnsentBytes()), runtime::getMonotonicNs);
+                    ledger.createTransientPool(RESPONSE_LIMIT_FACTOR * limits.maxUnsentBytes()),
+                    runtime::getMonotonicNs);
             registry.gauge("skyline.gateway.response.bytes", responses.pool(), BytePool::getHeldBytes);
             PartialCommandBudget partialCommands =
                     new PartialCommandBudget(limits.maxUnsentBytes(), runtime::getMonotonicNs);
+            ledger.addTransientUsage(partialCommands.pool::getHeldBytes);
             registry.gauge("skyline.gateway.partial.command.bytes", partialCommands.pool, BytePool::getHeldBytes);
             PageReadQueue pageReads = new PageReadQueue(runtime, eventLoops, registry);
             ApiMetrics metrics = new ApiMetrics(registry, new UpdateTimer(runtime, registry, queries::trackDelivery));
@@ -143,6 +153,7 @@ public final class GatewayRole implements AutoCloseable {
             throw new IllegalStateException(
                     "cannot serve %s:%d: %s".formatted(options.host(), options.port(), cause.getMessage()), cause);
         }
+        ledger.addClientUsage(() -> GatewayOptions.Limits.BYTES_PER_CONNECTION * server.numConnections());
         registry.gauge("skyline.gateway.connections", server, Server::numConnections);
     }
 

@@ -6,6 +6,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Sums the bytes that clients or peers make a node hold. A charge always succeeds. Past the limit, the caller refuses its request
@@ -17,14 +18,23 @@ public final class BytePool {
 
     public static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final long limitBytes;
+    private final long minLimitBytes;
+    private final long maxLimitBytes;
+    private final LongSupplier freeBytes;
     private final AtomicLong heldBytes = new AtomicLong();
     private final NavigableSet<Account> evictableAccounts = new TreeSet<>((left, right) ->
             Long.signum(left.deadlineNs == right.deadlineNs ? left.id - right.id : left.deadlineNs - right.deadlineNs));
     private long nextId;
 
     public BytePool(long limitBytes) {
-        this.limitBytes = limitBytes;
+        this(limitBytes, limitBytes, () -> 0);
+    }
+
+    /** Between its two bounds, the limit is what the pool holds plus {@code freeBytes}, which may be negative. */
+    BytePool(long minLimitBytes, long maxLimitBytes, LongSupplier freeBytes) {
+        this.minLimitBytes = minLimitBytes;
+        this.maxLimitBytes = maxLimitBytes;
+        this.freeBytes = freeBytes;
     }
 
     /** Returns the time that {@code byteCount} bytes take at the minimum rate. */
@@ -33,7 +43,7 @@ public final class BytePool {
     }
 
     public long getLimitBytes() {
-        return limitBytes;
+        return Math.clamp(getHeldBytes() + freeBytes.getAsLong(), minLimitBytes, maxLimitBytes);
     }
 
     public long getHeldBytes() {
@@ -41,7 +51,8 @@ public final class BytePool {
     }
 
     public boolean isExceeded() {
-        return getHeldBytes() > limitBytes;
+        long byteCount = getHeldBytes();
+        return byteCount > minLimitBytes && (byteCount > maxLimitBytes || freeBytes.getAsLong() < 0);
     }
 
     public Account openAccount() {

@@ -12,6 +12,11 @@ public interface HeapProbe {
         return 0;
     }
 
+    /** Returns the memory that the collector leaves unused behind the arrays of an engine or a replica of {@code byteCount} bytes. */
+    default long estimatePaddingBytes(long byteCount) {
+        return 0;
+    }
+
     /** Returns whether an array of {@code arrayBytes} finds contiguous memory beside at most {@code liveBytes}. */
     default boolean canAllocateArray(long arrayBytes, long liveBytes) {
         return true;

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.memory;
 
 import com.sun.management.GarbageCollectorMXBean;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -20,6 +21,16 @@ public final class JvmHeapProbe implements HeapProbe {
 
     /** For what other threads allocate between a measurement and the array. */
     private static final double MARGIN_SHARE_OF_EDEN = 0.04;
+
+    /** A structure has about this many arrays that grow with it. G1 gives each of half a region or more whole regions. */
+    private static final int LARGE_ARRAY_COUNT = 10;
+
+    private static final double MAX_PADDING_SHARE = 0.2;
+
+    /** Is 0 for the other collectors. */
+    private final long regionBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+            .getVMOption("G1HeapRegionSize")
+            .getValue());
 
     private final Optional<GarbageCollectorMXBean> fullCollector =
             ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
@@ -56,6 +67,13 @@ public final class JvmHeapProbe implements HeapProbe {
         collectionCount = newCount;
         lastCallNs = nowNs;
         return nowNs - deadlineNs < 0 ? uncountedBytes : 0;
+    }
+
+    @Override
+    public long estimatePaddingBytes(long byteCount) {
+        return byteCount < regionBytes
+                ? 0
+                : Math.min((long) (MAX_PADDING_SHARE * byteCount), LARGE_ARRAY_COUNT * regionBytes / 2);
     }
 
     /** With the serial collector an array must fit in one generation, so it can fail while a third of the heap is free. */

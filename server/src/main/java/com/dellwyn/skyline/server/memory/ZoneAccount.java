@@ -30,6 +30,9 @@ public final class ZoneAccount implements MemoryBudget {
     private static final double MAX_EXEMPT_GROWTH_SHARE = 0.002;
     private static final double MAX_EXEMPT_QUEUE_SHARE = 0.01;
 
+    /** The limit of the exemptions of all zones together, for growth and for queues. */
+    private static final double MAX_TOTAL_EXEMPT_SHARE = 0.02;
+
     private final HeapLedger ledger;
     private final long heapBytes;
     private final BytePool.Account details;
@@ -39,6 +42,9 @@ public final class ZoneAccount implements MemoryBudget {
 
     /** The usage with its reservation, and at least {@code expectedBytes}. */
     private volatile long chargedBytes;
+
+    /** The part of {@link #usage} that the zone's engine does not report. */
+    private long historyBytes;
 
     private long expectedBytes;
     private long restartBytes;
@@ -78,7 +84,7 @@ public final class ZoneAccount implements MemoryBudget {
             return false;
         }
         if (byteCount > 0
-                && queuedBytes + byteCount > MAX_EXEMPT_QUEUE_SHARE * heapBytes
+                && queuedBytes + byteCount > computeExemptBytes(MAX_EXEMPT_QUEUE_SHARE)
                 && ledger.getZoneBytes() + byteCount > ledger.computeTransientZoneLimit()) {
             refuseBatches(byteCount);
             return false;
@@ -137,8 +143,23 @@ public final class ZoneAccount implements MemoryBudget {
         return ledger.isFull() ? 0 : (long) (MAX_CACHE_SHARE * heapBytes);
     }
 
+    /** Sets what the queries take outside the zone's engine, and applies the limits. */
+    public void setHistoryBytes(long byteCount) {
+        Usage engineUsage = addQueryBytes(usage, -historyBytes);
+        historyBytes = byteCount;
+        checkUsage(engineUsage);
+    }
+
     @Override
-    public void checkUsage(Usage newUsage) {
+    public void checkUsage(Usage engineUsage) {
+        applyLimits(addQueryBytes(engineUsage, historyBytes));
+    }
+
+    private static Usage addQueryBytes(Usage usage, long byteCount) {
+        return new Usage(usage.truckBytes(), usage.queryBytes() + byteCount, usage.batchBytes());
+    }
+
+    private void applyLimits(Usage newUsage) {
         boolean hasGrown = newUsage.getTotalBytes() > usage.getTotalBytes();
         usage = newUsage;
         long totalBytes = chargeBytes(newUsage.getTotalBytes());
@@ -189,7 +210,7 @@ public final class ZoneAccount implements MemoryBudget {
 
     /** Releases the reservation, and applies the limits even if only the rest of the node has grown. */
     public void finishTick() {
-        checkUsage(usage);
+        applyLimits(usage);
         tickStartBytes = usage.getTotalBytes();
     }
 
@@ -220,6 +241,10 @@ public final class ZoneAccount implements MemoryBudget {
         chargeBytes(0);
     }
 
+    private double computeExemptBytes(double maxHeapShare) {
+        return heapBytes * Math.min(maxHeapShare, MAX_TOTAL_EXEMPT_SHARE / ledger.zones.size());
+    }
+
     private double computeMaxQueryBytes() {
         return heapBytes * (ledger.isFull() ? MAX_QUERY_SHARE_IF_FULL : MAX_QUERY_SHARE);
     }
@@ -247,7 +272,7 @@ public final class ZoneAccount implements MemoryBudget {
     }
 
     private void requireWithinTransientLimit(long totalBytes) {
-        if (chargedBytes - tickStartBytes > MAX_EXEMPT_GROWTH_SHARE * heapBytes
+        if (chargedBytes - tickStartBytes > computeExemptBytes(MAX_EXEMPT_GROWTH_SHARE)
                 && totalBytes > ledger.computeTransientZoneLimit()) {
             throw createFailure(totalBytes, "grows");
         }

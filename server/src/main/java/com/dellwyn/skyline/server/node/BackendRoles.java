@@ -53,6 +53,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
     private final RaftHost raftHost;
     private final CandidateRole candidateRole;
     private final PartitionRole partitionRole;
+    private final HeapLedger ledger;
     private final @Nullable CoordinatorRole coordinatorRole;
 
     /**
@@ -68,8 +69,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         int nodeId = config.getNodeId();
         int poolThreadCount = config.hasEngineRole() ? Math.min(runtime.getCoreCount(), MAX_POOL_THREAD_COUNT) : 1;
         EnginePools pools = resources.addResource(new EnginePools(runtime, poolThreadCount));
-        HeapLedger ledger =
-                new HeapLedger(runtime.getMaxHeapBytes(), this::countReplicaBytes, runtime.createHeapProbe());
+        ledger = new HeapLedger(runtime.getMaxHeapBytes(), this::countReplicaBytes, runtime.createHeapProbe());
         candidateRole = resources.addResource(new CandidateRole(runtime, pools.getPartitionPool(), ledger, registry));
         raftHost = new RaftHost(
                 nodeId,
@@ -93,8 +93,10 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
                 views,
                 candidateRole,
                 RowLifetimes.fromPolicy(config.getSettings().getPolicy()),
+                ledger,
                 registry,
                 runtime));
+        ledger.registerGauges(registry);
         // Closed before the partition role, whose change feeds must have every applied entry.
         resources.addResource(raftHost);
         services.add(new LivenessService());
@@ -125,6 +127,10 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
                 coordinatorRole == null ? List::of : coordinatorRole::measureBacklogs,
                 candidateRole::measureBacklogs));
         services.add(backlogs);
+    }
+
+    HeapLedger getLedger() {
+        return ledger;
     }
 
     public List<BindableService> getServices() {

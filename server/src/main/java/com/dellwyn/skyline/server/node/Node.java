@@ -122,6 +122,7 @@ final class Node implements AutoCloseable {
         if (config.hasRole(Roles.GATEWAY)) {
             FleetClient fleet = gatewayResources.addResource(
                     new FleetClient(channels, views, agent.getAdmin()::getClusterLoad, metrics.getRegistry(), runtime));
+            roles.getLedger().addClientUsage(fleet::countCacheBytes);
             boolean runsEngines = views.get()
                     .findMember(config.getNodeId())
                     .filter(Roles::runsEngines)
@@ -134,6 +135,7 @@ final class Node implements AutoCloseable {
                     channels,
                     views,
                     agent.getAdmin(),
+                    roles.getLedger(),
                     metrics.getRegistry()));
             // This runs first at a shutdown, so that load balancers notice it during the handover.
             resources.addResource(() -> gateway.announceShutdown(

@@ -112,6 +112,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private volatile long appliedSequence;
     private volatile long lastUpdateMs;
     private volatile long rowByteCount;
+    private volatile long truckByteCount;
     private volatile long candidateByteCount;
     private volatile long followerByteCount;
 
@@ -179,6 +180,11 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     long getRowByteCount() {
         return rowByteCount;
+    }
+
+    /** Returns the part of {@link #getRowByteCount} that an engine copies. */
+    long getTruckByteCount() {
+        return truckByteCount;
     }
 
     /** Returns what admission charges this replica in addition to its rows. */
@@ -516,6 +522,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         followerByteCount = RowLimits.computeFollowerBytes(
                 state.getTrucks().getByteCount(), state.getTrucks().getTruckCount());
         rowByteCount = state.getByteCount();
+        truckByteCount = state.getTrucks().getByteCount();
     }
 
     /** For the group's thread only. */

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.model.LabelSamples;
 import com.dellwyn.skyline.server.partition.clock.ClockMonitor;
 import com.dellwyn.skyline.server.partition.clock.PeerClocks;
@@ -12,6 +13,7 @@ import com.dellwyn.skyline.server.partition.feed.FeedFiles;
 import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
 import com.dellwyn.skyline.server.partition.handoff.RowLifetimes;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
+import com.dellwyn.skyline.server.partition.state.Snapshots;
 import com.dellwyn.skyline.server.proto.ClockReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ReplicaMemory;
@@ -31,6 +33,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,9 +54,13 @@ public final class PartitionRole implements AutoCloseable {
 
     private static final double MIN_GROWTH_FACTOR = 1.1;
 
+    /** The entries that wait for the change feeds of all partitions take at most this part of the heap. */
+    private static final int FEED_QUEUE_HEAP_DIVISOR = 32;
+
     private final NodeRuntime runtime;
     private final Path feedDirectory;
     private final ReplicaHost host;
+    private final HeapLedger ledger;
     private final HostedPartition.Environment environment;
     private final Map<Integer, HostedPartition> partitions = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> reportedTruckCounts = new ConcurrentHashMap<>();
@@ -72,11 +79,13 @@ public final class PartitionRole implements AutoCloseable {
             Supplier<ClusterView> views,
             PartitionObserver observer,
             RowLifetimes lifetimes,
+            HeapLedger ledger,
             MeterRegistry registry,
             NodeRuntime runtime) {
         this.runtime = runtime;
         this.feedDirectory = dataDirectory.resolve("feed");
         this.host = host;
+        this.ledger = ledger;
         Peers peers = new Peers(channels, runtime);
         RemoteLeaders remotes = new RemoteLeaders(nodeId, peers, views);
         feeds = new FeedMaintenance(nodeId, partitions.values(), peers, views);
@@ -97,7 +106,8 @@ public final class PartitionRole implements AutoCloseable {
                 registry,
                 runtime);
         ExportCaptures exports = new ExportCaptures(runtime, dataDirectory, host.getDisk(), runtime.getMaxHeapBytes());
-        batcher = new ProposalBatcher(proposalExecutor, runtime, registry);
+        ledger.addTransientUsage(exports::getSampledBytes);
+        batcher = new ProposalBatcher(proposalExecutor, runtime, ledger, registry);
         service = new PartitionService(partitions, exports, remotes, batcher, host.getExecutor(), runtime);
         // On the proposals' thread, so that an epoch closes after the proposals of its last tick however late both are.
         TaskGuard.repeatWhile(
@@ -111,7 +121,7 @@ public final class PartitionRole implements AutoCloseable {
         });
         TaskGuard.repeatTask(proposalExecutor, AgeMeter.SAMPLE_INTERVAL, () -> {
             partitions.values().forEach(HostedPartition::sampleAge);
-            reservedByteCount = computeReservedBytes();
+            sampleMemory();
             clockMonitor.recordComparisons(partitions.values().stream()
                     .map(HostedPartition::checkClock)
                     .toList());
@@ -212,15 +222,23 @@ public final class PartitionRole implements AutoCloseable {
                 partition);
     }
 
-    /** A node encodes one snapshot at a time, which is about as large as the rows of its replica. */
-    private long computeReservedBytes() {
+    /** A node encodes one snapshot at a time. */
+    private void sampleMemory() {
         long byteCount = 0;
         long snapshotByteCount = 0;
+        Map<Integer, Long> truckByteCounts = new HashMap<>();
+        long feedQueueBytes = runtime.getMaxHeapBytes() / FEED_QUEUE_HEAP_DIVISOR / Math.max(1, partitions.size());
         for (HostedPartition hosted : partitions.values()) {
-            byteCount += hosted.getRowByteCount();
-            snapshotByteCount = Math.max(snapshotByteCount, hosted.getRowByteCount());
+            long rowBytes = hosted.getRowByteCount();
+            byteCount += rowBytes
+                    + ledger.estimatePaddingBytes(rowBytes)
+                    + hosted.getFeed().getQueuedBytes();
+            snapshotByteCount = Math.max(snapshotByteCount, Snapshots.estimateEncodingBytes(rowBytes));
+            truckByteCounts.put(hosted.getPartition(), hosted.getTruckByteCount());
+            hosted.getFeed().limitQueue(feedQueueBytes);
         }
-        return byteCount + snapshotByteCount;
+        reservedByteCount = byteCount + snapshotByteCount;
+        ledger.setRowBytes(truckByteCounts);
     }
 
     private PartitionLoad measureLoad(HostedPartition hosted, PartitionState state) {

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.server.memory.BytePool;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.partition.state.ClockRules;
 import com.dellwyn.skyline.server.phase.Phase;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
@@ -44,6 +46,14 @@ final class ProposalBatcher {
 
     private static final long MAX_PENDING_BYTES = 16 << 20;
 
+    /** The uncommitted batches of all partitions take at most this part of the heap. */
+    private static final int PENDING_HEAP_DIVISOR = 8;
+
+    /** An update is held as objects, as a command and in a frame of the log. */
+    private static final long HEAP_BYTES_PER_PENDING_BYTE = 3;
+
+    private static final long HEAP_BYTES_PER_PENDING_UPDATE = 200;
+
     /** The delay before waiting batches are checked without a new clock sample, as when the leader is cut off. */
     private static final long CLOCK_RECHECK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -58,6 +68,8 @@ final class ProposalBatcher {
 
     private final Queue<Submission> queue = new ConcurrentLinkedQueue<>();
     private final Map<Integer, AtomicLong> pendingBytesByPartition = new ConcurrentHashMap<>();
+    private final BytePool.Account pendingMemory;
+    private final BytePool pendingPool;
     private final NodeRuntime runtime;
     private final ScheduledExecutorService executor;
     private final Pacer pacer;
@@ -70,7 +82,9 @@ final class ProposalBatcher {
     private final Map<HostedPartition, List<Submission>> waitingByTarget = new LinkedHashMap<>();
     private boolean isRecheckScheduled;
 
-    ProposalBatcher(ScheduledExecutorService executor, NodeRuntime runtime, MeterRegistry registry) {
+    ProposalBatcher(ScheduledExecutorService executor, NodeRuntime runtime, HeapLedger ledger, MeterRegistry registry) {
+        pendingPool = ledger.createTransientPool(ledger.getHeapBytes() / PENDING_HEAP_DIVISOR);
+        pendingMemory = pendingPool.openAccount();
         waitHistogram = Phase.PROPOSAL_WAIT.registerHistogram(registry);
         commitHistogram = Phase.COMMIT.registerHistogram(registry);
         this.executor = executor;
@@ -90,6 +104,17 @@ final class ProposalBatcher {
                                     .formatted(batch.getPartition(), pendingBytes.get(), MAX_PENDING_BYTES))));
             return;
         }
+        if (pendingPool.isExceeded()) {
+            callback.accept(ReplyStream.createFailure(
+                    batch,
+                    Status.RESOURCE_EXHAUSTED.withDescription(
+                            "the uncommitted updates of the node that leads partition %d take %d bytes of memory, and its limit is %d"
+                                    .formatted(
+                                            batch.getPartition(),
+                                            pendingPool.getHeldBytes(),
+                                            pendingPool.getLimitBytes()))));
+            return;
+        }
         pendingBytes.addAndGet(batch.getSerializedSize());
         int updateCount = 0;
         boolean needsTime = false;
@@ -100,8 +125,12 @@ final class ProposalBatcher {
             updateCount += Math.max(1, operation.getUpdatesCount());
         }
         long minClockRequestNumber = needsTime ? target.getClock().getNextRequestNumber() : 0;
+        long heapBytes =
+                HEAP_BYTES_PER_PENDING_BYTE * batch.getSerializedSize() + HEAP_BYTES_PER_PENDING_UPDATE * updateCount;
+        pendingMemory.addBytes(heapBytes);
         queue.add(new Submission(target, batch, updateCount, runtime.getMonotonicNs(), minClockRequestNumber, reply -> {
             pendingBytes.addAndGet(-batch.getSerializedSize());
+            pendingMemory.addBytes(-heapBytes);
             callback.accept(reply);
         }));
         pacer.requestFlush();

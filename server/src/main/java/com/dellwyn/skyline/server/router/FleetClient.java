@@ -70,6 +70,11 @@ public final class FleetClient implements Fleet, AutoCloseable {
         feedReader = new FeedReader(peers, views, leaders);
     }
 
+    /** Returns the heap usage of the cache of the trucks' owners. */
+    public long countCacheBytes() {
+        return owners.countBytes();
+    }
+
     @Override
     public CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request) {
         return startWrite(() -> router.applyUpdates(request));

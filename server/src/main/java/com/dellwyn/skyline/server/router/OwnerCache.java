@@ -44,6 +44,10 @@ public final class OwnerCache {
         return (int) (table[findIndex(table, hash)] & OWNER_MASK) - 1;
     }
 
+    long countBytes() {
+        return (long) Long.BYTES * entries.length;
+    }
+
     void putOwner(long hash, int owner) {
         putHint(createHint(hash, owner));
     }

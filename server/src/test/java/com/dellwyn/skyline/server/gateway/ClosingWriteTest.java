@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.gateway.watch.ClientStream;
 import com.dellwyn.skyline.server.gateway.watch.PackedEncoder;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.gateway.watch.WatchSession;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.Status;
@@ -41,6 +42,7 @@ class ClosingWriteTest implements ClientStream {
                 registry,
                 1,
                 1 << 20,
+                new HeapLedger(Runtime.getRuntime().maxMemory()),
                 ClusterLoad::getDefaultInstance)) {
             eventLoop.execute(() -> {
                 session = queries.openSession(eventLoop, new PackedEncoder(), this);

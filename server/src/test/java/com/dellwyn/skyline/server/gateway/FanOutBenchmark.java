@@ -14,6 +14,7 @@ import com.dellwyn.skyline.client.PackedListener;
 import com.dellwyn.skyline.client.PackedStream;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.client.Subscription;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
@@ -133,6 +134,7 @@ final class FanOutBenchmark extends CoordinatorGrpc.CoordinatorImplBase {
                 (_, _) -> channel,
                 () -> view,
                 new FakeAdmin(),
+                new HeapLedger(Runtime.getRuntime().maxMemory()),
                 registry);
         Random random = new Random();
         SkylineClient client = new SkylineClient("http://%s:%d".formatted(GatewayFixture.HOST, gateway.getPort()));

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.ClusterView.ZoneRoute;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneKey;
@@ -50,6 +51,7 @@ import org.awaitility.core.ThrowingRunnable;
 /** A gateway on a loopback port, with a fake fleet and two fake coordinators on ports of their own. */
 final class GatewayFixture implements AutoCloseable {
     static final String HOST = "127.0.0.1";
+    static final long HEAP_BYTES = 2L << 30;
     static final int NODE_ID = 100;
 
     /** Splits each cube face at v = {@code splitV}. On face 0, v is about 0 at latitude 39. */
@@ -119,6 +121,7 @@ final class GatewayFixture implements AutoCloseable {
     final FakeFleet fleet = new FakeFleet();
     final List<FakeCoordinator> coordinators = List.of(new FakeCoordinator(fleet), new FakeCoordinator(fleet));
     final FakeAdmin admin = new FakeAdmin();
+    final HeapLedger ledger = new HeapLedger(HEAP_BYTES);
     final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -169,6 +172,7 @@ final class GatewayFixture implements AutoCloseable {
                 },
                 () -> view,
                 admin,
+                ledger,
                 registry);
     }
 

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.server.gateway.WatchClient.Transport;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,26 @@ class WatchLifecycleTest {
 
         waitUntilAsserted(() -> assertThat(client.isEnded).isTrue());
         assertThat(client.endCode).isEqualTo(expectedCode);
+    }
+
+    @Test
+    void refusesQueriesInAFullHeapOnceTheyExceedTheirMinimumShare() {
+        AtomicLong usedBytes = new AtomicLong(GatewayFixture.HEAP_BYTES);
+        fixture.ledger.addClientUsage(usedBytes::get);
+        fixture.coordinators.forEach(coordinator -> coordinator.coldZones = _ -> true);
+        List<WatchClient> clients =
+                Stream.generate(this::openFullStream).limit(7).toList();
+
+        waitUntilAsserted(() -> assertThat(clients.stream().flatMap(client -> client.errors.stream()))
+                .hasSize(70_000 - (int) fixture.readGauge("queries"))
+                .isNotEmpty()
+                .allMatch(error -> error.getMessage().contains("no memory")));
+        int acceptedCount = (int) fixture.readGauge("queries");
+        assertThat(acceptedCount).isBetween(50_000, 65_000);
+
+        usedBytes.set(0);
+        new WatchClient(fixture, Transport.GRPC_PACKED).subscribe("accepted", 45);
+        waitForQueryCount(acceptedCount + 1);
     }
 
     @Test

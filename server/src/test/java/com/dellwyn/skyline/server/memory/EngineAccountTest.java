@@ -2,6 +2,8 @@ package com.dellwyn.skyline.server.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -12,15 +14,13 @@ final class EngineAccountTest {
 
     @Test
     void newLeadersReserveCertificatesOnlyWhileTheNodeHasMemory() {
-        assertThat(Stream.generate(memory::openEngineAccount)
-                        .limit(10)
-                        .filter(account -> account.tryReserveBytes(50, false)))
+        assertThat(Stream.generate(this::openAccount).limit(10).filter(account -> account.tryReserveBytes(50, false)))
                 .hasSize(6);
     }
 
     @Test
     void secondaryPrunersYieldToZones() {
-        HeapLedger.EngineAccount account = memory.openEngineAccount();
+        EngineAccount account = openAccount();
         assertThat(account.tryReserveBytes(100, true)).isTrue();
         assertThat(account.tryReserveBytes(10, true)).isFalse();
         assertThat(account.isExceededBySecondaries()).isFalse();
@@ -30,10 +30,46 @@ final class EngineAccountTest {
 
     @Test
     void tickThatEndsAfterItsLeadershipIsNotCounted() {
-        HeapLedger.EngineAccount account = memory.openEngineAccount();
+        EngineAccount account = openAccount();
         account.setUsedBytes(100);
         account.close();
         account.setUsedBytes(100);
         assertThat(memory.getOtherBytes()).isEqualTo(otherBytes.get());
+    }
+
+    @Test
+    void enginesAreBuiltOnlyAsFarAsTheirPeaksFit() {
+        memory.setRowBytes(Map.of(0, 50L, 1, 50L, 2, 50L));
+        EngineAccount first = openAccount();
+        assertThat(memory.tryOpenEngineAccount(1)).isNotNull();
+        assertThat(memory.tryOpenEngineAccount(2)).isNull();
+
+        first.setUsedBytes(50);
+
+        assertThat(memory.tryOpenEngineAccount(2)).isNotNull();
+    }
+
+    @Test
+    void zonesLeaveMemoryForTheEnginesThatTheyWouldStart() {
+        assertThat(memory.computeLoadableBytes()).isEqualTo(350);
+        memory.setRowBytes(Map.of(0, 50L, 1, 50L, 2, 50L));
+        assertThat(memory.computeLoadableBytes()).isNegative();
+    }
+
+    @Test
+    void onlyTheLongestQueueOverflows() {
+        EngineAccount slow = openAccount();
+        EngineAccount fast = openAccount();
+        assertThat(slow.tryChargeEntry(100)).isTrue();
+        assertThat(fast.tryChargeEntry(10)).isTrue();
+        assertThat(slow.tryChargeEntry(1)).isFalse();
+
+        slow.close();
+
+        assertThat(memory.getOtherBytes()).isEqualTo(otherBytes.get() + 10);
+    }
+
+    private EngineAccount openAccount() {
+        return Objects.requireNonNull(memory.tryOpenEngineAccount(0));
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.engine.zone.MemoryBudget.Usage;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -143,6 +145,32 @@ class ZoneAccountTest {
         large.releaseBatches(100 * MB);
         assertThat(large.tryChargeBatch(MB)).isFalse();
         assertThat(memory.getZoneBytes()).isZero();
+    }
+
+    @Test
+    void shortQueuesOfManyZonesCannotExhaustTheHeap() {
+        large.checkUsage(new Usage(600 * MB, 0, 0));
+        for (ZoneAccount zone :
+                Stream.generate(memory::openZoneAccount).limit(60).toList()) {
+            IntStream.range(0, 100).forEach(_ -> zone.tryChargeBatch(MB / 10));
+        }
+
+        assertThat(memory.getZoneBytes()).isBetween(940 * MB, 970 * MB);
+    }
+
+    @Test
+    void requestsTakeOnlyFreeMemoryAndFailNoZone() {
+        BytePool pool = memory.createTransientPool(240 * MB);
+        large.checkUsage(new Usage(600 * MB, 0, 0));
+        BytePool.Account body = pool.openAccount();
+        body.addBytes(200 * MB);
+        large.finishTick();
+        assertThat(pool.isExceeded()).isFalse();
+
+        memory.addTransientUsage(() -> 280 * MB);
+
+        assertThat(pool.isExceeded()).isTrue();
+        assertThat(pool.getLimitBytes()).isEqualTo(30 * MB);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.RowLimits;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.partition.handoff.RowLifetimes;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
@@ -125,6 +126,7 @@ final class PartitionCluster implements AutoCloseable {
                             () -> view,
                             observer,
                             new RowLifetimes(Duration.ofDays(1), Duration.ZERO, Duration.ofMinutes(10)),
+                            new HeapLedger(Runtime.getRuntime().maxMemory()),
                             new SimpleMeterRegistry(),
                             SystemRuntime.INSTANCE));
             return roles.get(nodeId).getServices();

@@ -25,6 +25,7 @@ import com.dellwyn.skyline.server.control.view.ViewStore;
 import com.dellwyn.skyline.server.gateway.GatewayOptions;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.gateway.watch.Reachability;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.node.NodeEnvironment;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.router.Fleet;
@@ -73,6 +74,7 @@ final class SimulatedGateway extends SkylineGrpc.SkylineImplBase {
                 environment.registry(),
                 limits.maxQueriesPerStream(),
                 limits.maxUnsentBytes(),
+                new HeapLedger(Runtime.getRuntime().maxMemory()),
                 ClusterLoad::getDefaultInstance);
         TaskGuard.repeatTask(eventLoops.getFirst(), HEALTH_INTERVAL, this::isReady);
     }

@@ -38,6 +38,12 @@ public final class AnswerHistory {
     /** Beyond this many, the detached queries number at most the peak of the attached ones, so churn cannot pile them up. */
     private static final int SPARE_DETACHED_COUNT = 64;
 
+    /** A query's objects here and in the zone's engine, without its members. */
+    private static final long BYTES_PER_QUERY = 1_200;
+
+    /** A spec has the text of its selector, and the query has the parsed one. */
+    private static final long BYTES_PER_SELECTOR_CHARACTER = 4;
+
     /** The changes that follow the cut are in the log from {@code endAddress} on. */
     private record LoggedCut(long number, LongList sequences, long endAddress, long timeNs) {}
 
@@ -58,6 +64,8 @@ public final class AnswerHistory {
     /** The most attached queries since none was detached. */
     private int peakAttachedCount;
 
+    private long queryBytes;
+
     /** {@code queryCloser} ends the evaluation of a query. */
     public AnswerHistory(Consumer<Query> queryCloser, LongSupplier nanoClock, ZoneAccount details) {
         this.details = details;
@@ -67,6 +75,16 @@ public final class AnswerHistory {
 
     public int getAttachedCount() {
         return attached.size();
+    }
+
+    /** Returns the heap usage of the log, and of the queries without their members. */
+    public long countBytes() {
+        return log.countBytes() + queryBytes;
+    }
+
+    private static long estimateQueryBytes(QuerySpec spec) {
+        return BYTES_PER_QUERY
+                + BYTES_PER_SELECTOR_CHARACTER * spec.getSelector().length();
     }
 
     public List<QuerySpec> listAttachedSpecs() {
@@ -84,6 +102,7 @@ public final class AnswerHistory {
     /** Returns an attached query whose history begins at the latest cut. The caller must open it. */
     ServedQuery addQuery(QuerySpec spec) {
         ServedQuery served = new ServedQuery(spec, log, details, cuts.getLast().number());
+        queryBytes += estimateQueryBytes(spec);
         attached.put(spec, served);
         peakAttachedCount = Math.max(peakAttachedCount, attached.size());
         return served;
@@ -137,6 +156,7 @@ public final class AnswerHistory {
     void moveQuery(ServedQuery served, QuerySpec spec) {
         attached.remove(served.spec, served);
         served.origin = new ServedQuery.Origin(served.spec, served.firstCutNumber, served.buffer.moveEndAddress);
+        queryBytes += estimateQueryBytes(spec) - estimateQueryBytes(served.spec);
         served.spec = spec;
         served.firstCutNumber = cuts.getLast().number();
         if (served.buffer.digests != null) {
@@ -167,6 +187,7 @@ public final class AnswerHistory {
     void closeQuery(ServedQuery served) {
         attached.remove(served.spec, served);
         detached.remove(served.spec, served);
+        queryBytes -= estimateQueryBytes(served.spec);
         queryCloser.accept(served.query);
     }
 

@@ -41,6 +41,10 @@ public final class DeltaLog {
         return endAddress;
     }
 
+    synchronized long countBytes() {
+        return (long) CHUNK_BYTES * (chunks.size() + freeChunks.size());
+    }
+
     /** Appends one cut's changes after the record at {@code previousAddress}, and returns the address of their last record. */
     synchronized long appendDelta(long previousAddress, ByteString ownChanges, List<SharedBlock> blocks) {
         long address = appendBlocks(previousAddress, blocks, true);

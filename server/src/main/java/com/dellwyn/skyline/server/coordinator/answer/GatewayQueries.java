@@ -207,6 +207,10 @@ public final class GatewayQueries {
         return !frame.isEmpty();
     }
 
+    public int getWaitingCommandCount() {
+        return waitingCommands.size() + waitingShadows.size();
+    }
+
     public boolean hasWaitingCommands() {
         return !waitingCommands.isEmpty() || !waitingShadows.isEmpty();
     }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.gateway.admission;
 
 import com.dellwyn.skyline.server.memory.BytePool;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.model.Statuses;
 import io.grpc.Status;
 import io.micrometer.core.instrument.Counter;
@@ -53,12 +54,17 @@ final class BodyBudget {
     private final SequencedSet<Reservation> uploads = new LinkedHashSet<>();
 
     /** {@code bulkCapacityCheck} throws if a large request would be refused after its upload. */
-    BodyBudget(int maxRequestBytes, Runnable bulkCapacityCheck, Counter refusals, LongSupplier nanoClock) {
-        long heapByteCount = Runtime.getRuntime().maxMemory();
+    BodyBudget(
+            int maxRequestBytes,
+            HeapLedger ledger,
+            Runnable bulkCapacityCheck,
+            Counter refusals,
+            LongSupplier nanoClock) {
+        long heapByteCount = ledger.getHeapBytes();
         long maximalByteCount = (long) maxRequestBytes + REQUEST_OVERHEAD_BYTES;
-        bodyPool =
-                new BytePool(Math.clamp(heapByteCount / 4, maximalByteCount, MAXIMAL_REQUEST_COUNT * maximalByteCount));
-        decodedPool = new BytePool(Math.max(MAX_DECODED_REQUEST_BYTES, heapByteCount / 8));
+        bodyPool = ledger.createTransientPool(
+                Math.clamp(heapByteCount / 4, maximalByteCount, MAXIMAL_REQUEST_COUNT * maximalByteCount));
+        decodedPool = ledger.createTransientPool(Math.max(MAX_DECODED_REQUEST_BYTES, heapByteCount / 8));
         this.bulkCapacityCheck = bulkCapacityCheck;
         this.refusals = refusals;
         this.nanoClock = nanoClock;

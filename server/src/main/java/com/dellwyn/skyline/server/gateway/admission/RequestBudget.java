@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.admission;
 
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpObject;
@@ -45,12 +46,14 @@ public final class RequestBudget implements DecoratingHttpServiceFunction {
     /** {@code bulkCapacityCheck} throws if a large request would be refused after its upload. */
     public RequestBudget(
             int maxRequestBytes,
+            HeapLedger ledger,
             Runnable bulkCapacityCheck,
             ScheduledExecutorService timer,
             LongSupplier nanoClock,
             MeterRegistry registry) {
         budget = new BodyBudget(
                 maxRequestBytes,
+                ledger,
                 bulkCapacityCheck,
                 registry.counter("skyline.gateway.refusals", "request", "body"),
                 nanoClock);

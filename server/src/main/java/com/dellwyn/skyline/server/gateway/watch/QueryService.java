@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.memory.BytePool;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.router.Fleet;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -34,6 +35,9 @@ public final class QueryService implements AutoCloseable {
 
     private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+    /** The streams and their queries take at most this part of the heap. */
+    private static final int QUERY_HEAP_DIVISOR = 3;
+
     private final List<ScheduledExecutorService> eventLoops;
     private final Executor workers;
     private final WatchServices services;
@@ -54,6 +58,7 @@ public final class QueryService implements AutoCloseable {
             MeterRegistry registry,
             int maxQueriesPerStream,
             long maxUnsentBytes,
+            HeapLedger ledger,
             Supplier<ClusterLoad> loads) {
         this.eventLoops = eventLoops;
         this.workers = runtime::startVirtualThread;
@@ -72,8 +77,10 @@ public final class QueryService implements AutoCloseable {
                 new Readiness(runtime.getMonotonicNs()),
                 new WatchMetrics(registry, freshness),
                 new SelectorQuota(loads, runtime::getMonotonicNs, maxUnsentBytes / 2),
-                new StreamBudget(maxUnsentBytes, runtime.getMonotonicNs()),
+                new StreamBudget(ledger.createTransientPool(maxUnsentBytes), runtime.getMonotonicNs()),
+                ledger.createClientPool(ledger.getHeapBytes() / QUERY_HEAP_DIVISOR),
                 maxQueriesPerStream);
+        ledger.addClientUsage(services.selectorQuota()::getByteCount);
         registry.gauge("skyline.gateway.unsent.bytes", services.streamBudget().pool, BytePool::getHeldBytes);
         this.explainer = new ExplainService(fleet, services);
         eventLoops.forEach(

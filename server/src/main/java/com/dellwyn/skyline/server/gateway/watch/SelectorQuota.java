@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ final class SelectorQuota {
     private final long maxByteCount;
     private final Map<TruckSelector, Usage> usages = new HashMap<>();
     private final Map<TruckSelector, Usage> sharedUsages = new HashMap<>();
-    private long byteCount;
+    private final AtomicLong byteCount = new AtomicLong();
 
     /** {@code maxByteCount} limits the heap usage of the selectors. */
     SelectorQuota(Supplier<ClusterLoad> loads, LongSupplier nanoClock, long maxByteCount) {
@@ -73,6 +74,11 @@ final class SelectorQuota {
      */
     QueryDefinition acquireSelector(QueryDefinition definition) {
         return definition.selector().selectsAll() ? definition : admitQuery(definition);
+    }
+
+    /** Returns the heap usage of the selectors. Takes no lock. */
+    long getByteCount() {
+        return byteCount.get();
     }
 
     /** {@code definition} is a result of {@link #acquireSelector}. */
@@ -103,7 +109,7 @@ final class SelectorQuota {
         }
         boolean isPrivate = choosePrivate(definition, usage);
         if (usages.putIfAbsent(usage.selector, usage) == null) {
-            byteCount += usage.selector.countBytes();
+            byteCount.addAndGet(usage.selector.countBytes());
         }
         if (isPrivate) {
             usage.privateQueryCount++;
@@ -195,14 +201,14 @@ final class SelectorQuota {
     }
 
     private void requireMemory(TruckSelector selector) {
-        if (byteCount + selector.countBytes() > maxByteCount) {
+        if (getByteCount() + selector.countBytes() > maxByteCount) {
             throw Status.RESOURCE_EXHAUSTED
                     .withDescription(String.format(
                             Locale.ROOT,
                             "the filter (%s) is new, but this gateway's filters already take %,d of %,d bytes; use shorter lists,"
                                     + " a filter that other queries use, or another gateway",
                             selector.formatFields(),
-                            byteCount,
+                            getByteCount(),
                             maxByteCount))
                     .asRuntimeException();
         }
@@ -222,7 +228,7 @@ final class SelectorQuota {
     private void removeIfUnused(Usage usage) {
         if (usage.sharedKey == null && usage.privateQueryCount == 0) {
             usages.remove(usage.selector);
-            byteCount -= usage.selector.countBytes();
+            byteCount.addAndGet(-usage.selector.countBytes());
         }
     }
 }

@@ -57,17 +57,15 @@ final class StreamBudget {
         RESET_STREAM
     }
 
-    private final long limitBytes;
     final BytePool pool;
     private final ConcurrentMap<Object, Long> byteCountsByConnection = new ConcurrentHashMap<>();
 
     /** When the answers with details that streams without credit have requested so far are paid for. */
     private final AtomicLong unprovenDetailsEndNs;
 
-    StreamBudget(long limitBytes, long nowNs) {
+    StreamBudget(BytePool pool, long nowNs) {
         unprovenDetailsEndNs = new AtomicLong(nowNs);
-        this.limitBytes = limitBytes;
-        pool = new BytePool(limitBytes);
+        this.pool = pool;
     }
 
     /** The share of one stream. Confined to its event loop. */
@@ -153,7 +151,7 @@ final class StreamBudget {
                             >= UNPROVEN_DETAILS_BURST_COUNT * UNPROVEN_DETAILS_INTERVAL_NS) {
                 return false;
             }
-            if (totalByteCount <= limitBytes) {
+            if (!pool.isExceeded()) {
                 return !hasDetails || openingCredit > 0 || unsentByteCount + pendingByteCount < INITIAL_WINDOW_BYTES;
             }
             if (nowNs - lastDrainedNs >= SUSPENSION_DELAY_NS) {
@@ -180,7 +178,10 @@ final class StreamBudget {
 
         Verdict judgeStream(long nowNs) {
             long stallNs = nowNs - lastDrainedNs;
-            if (stallNs < MAX_READ_NS && charge.getOtherBytes() <= limitBytes * DETAILS_LIMIT_FACTOR) {
+            if (stallNs < SUSPENSION_DELAY_NS) {
+                return Verdict.KEEP;
+            }
+            if (stallNs < MAX_READ_NS && charge.getOtherBytes() <= pool.getLimitBytes() * DETAILS_LIMIT_FACTOR) {
                 stallNs = Math.min(stallNs, nowNs - lastProgressNs);
             }
             if (stallNs < SUSPENSION_DELAY_NS || !pool.isExceeded()) {
@@ -194,6 +195,7 @@ final class StreamBudget {
 
         /** The new streams of one connection must not take the room above the limit that those of the others need. */
         private boolean admitsUnprovenStream(boolean hasDetails, long totalByteCount) {
+            long limitBytes = pool.getLimitBytes();
             return totalByteCount <= limitBytes * (hasDetails ? DETAILS_LIMIT_FACTOR : HARD_LIMIT_FACTOR)
                     && byteCountsByConnection.getOrDefault(connectionKey, 0L) <= limitBytes / CONNECTION_SHARE_DIVISOR;
         }

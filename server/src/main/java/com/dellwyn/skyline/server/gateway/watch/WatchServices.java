@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.memory.BytePool;
 import com.dellwyn.skyline.server.router.Fleet;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
@@ -18,6 +19,7 @@ record WatchServices(
         WatchMetrics metrics,
         SelectorQuota selectorQuota,
         StreamBudget streamBudget,
+        BytePool queryMemory,
         int maxQueriesPerStream) {
     long getMonotonicNs() {
         return runtime.getMonotonicNs();

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.gateway.watch.StreamBudget.Account;
+import com.dellwyn.skyline.server.memory.BytePool;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
@@ -32,6 +33,12 @@ import java.util.concurrent.TimeUnit;
 public final class WatchSession {
     private static final int MAX_QUERY_ID_BYTES = 128;
     private static final int MAX_QUERIES_PER_GATEWAY = 200_000;
+
+    /** The heap usage of a stream with its call, and of a query with its openings, without their changes. */
+    private static final int BYTES_PER_STREAM = 12 << 10;
+
+    private static final int BYTES_PER_QUERY = 1_500;
+
     private static final int BATCH_SPLIT_BYTES = 1 << 20;
     private static final int BACKLOG_BYTES = 4 << 20;
     private static final int MAX_PENDING_BYTES = 16 << 20;
@@ -53,6 +60,7 @@ public final class WatchSession {
     private final QueryRouter router;
     private final FrameSink sink;
     private final StreamBudget.Account account;
+    private final BytePool.Account memory;
     private final Map<String, GatewayQuery> queriesById = new HashMap<>();
     private final List<GatewayQuery> queries = new ArrayList<>();
     private final Set<GatewayQuery> urgentQueries = new LinkedHashSet<>();
@@ -78,6 +86,8 @@ public final class WatchSession {
         this.sink = sink;
         writeNanos = services.getMonotonicNs();
         account = services.streamBudget().new Account(sink.getConnectionKey(), writeNanos);
+        memory = services.queryMemory().openAccount();
+        memory.addBytes(BYTES_PER_STREAM);
         services.metrics().streamCount.incrementAndGet();
     }
 
@@ -159,6 +169,7 @@ public final class WatchSession {
             loop.removeSession(this);
             sink.close();
             account.close();
+            memory.close();
             services.metrics().streamCount.decrementAndGet();
         }
     }
@@ -176,6 +187,7 @@ public final class WatchSession {
         query.sessionIndex = queries.size();
         queries.add(query);
         queriesById.put(query.id, query);
+        memory.addBytes(BYTES_PER_QUERY);
         services.metrics().queryCount.incrementAndGet();
         services.freshness().onQueryAdded();
         router.addQuery(query, priority);
@@ -384,6 +396,13 @@ public final class WatchSession {
                             "the gateway already has the maximum of %d queries".formatted(MAX_QUERIES_PER_GATEWAY))
                     .asRuntimeException();
         }
+        if (services.queryMemory().isExceeded()) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription(
+                            "the gateway has no memory for more than its %d queries; use another gateway, or raise heap_mb"
+                                    .formatted(services.metrics().queryCount.get()))
+                    .asRuntimeException();
+        }
         QueryDefinition definition = QueryDefinition.parse(request);
         ClusterView view = services.views().get();
         Cut minCut = Cut.parseMinCut(request.getMinCutList(), view);
@@ -430,6 +449,7 @@ public final class WatchSession {
             queries.set(last.sessionIndex, last);
         }
         unflushedQueryCount = Math.min(unflushedQueryCount, queries.size());
+        memory.addBytes(-BYTES_PER_QUERY);
         services.metrics().queryCount.decrementAndGet();
         services.selectorQuota().releaseSelector(query.getDefinition());
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.server.memory.BytePool;
+import com.dellwyn.skyline.server.memory.EngineAccount;
 import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.partition.PartitionObserver;
 import com.dellwyn.skyline.server.proto.Backlog;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -42,12 +44,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Streams the candidates of this node's replicas to the zones that request them, whoever leads. A replica has an engine only
- * while it has a stream.
+ * while it has a stream. An engine starts once its peak fits in memory, which limits the concurrent builds.
  */
 public final class CandidateRole implements PartitionObserver, AutoCloseable {
     private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(100);
     private static final long MIN_RESTART_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MAX_RESTART_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
+
+    /** The zones of an engine that has waited for memory this long are refused, so that they can refuse their queries. */
+    private static final long MEMORY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(20);
+
     private static final Logger LOG = LoggerFactory.getLogger(CandidateRole.class);
 
     private final PartitionStreams.Services services;
@@ -74,10 +80,23 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         final Consumer<StateReader> stateSource;
         volatile long closedEpoch;
         volatile @Nullable PartitionStreams engine;
-        boolean isStarting;
+
+        /** The reservation of an engine that waits for the replica's state. */
+        @Nullable
+        EngineAccount startingAccount;
+
+        /** Since when the engine has waited for memory. */
+        OptionalLong waitStartNs = OptionalLong.empty();
 
         ReadyReplica(Consumer<StateReader> stateSource) {
             this.stateSource = stateSource;
+        }
+
+        void cancelStart() {
+            if (startingAccount != null) {
+                startingAccount.close();
+                startingAccount = null;
+            }
         }
 
         void stopEngine() {
@@ -100,6 +119,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
             long maxIdleNs =
                     2 * runtime.getTickSchedule().getEpochTick().period().toNanos();
             listEngines().forEach(engine -> engine.requestTickIfIdle(maxIdleNs));
+            retryWaitingEngines();
         });
     }
 
@@ -161,6 +181,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
     public synchronized void onReplicaUnready(int partition) {
         ReadyReplica replica = replicas.remove(partition);
         if (replica != null) {
+            replica.cancelStart();
             replica.stopEngine();
         }
     }
@@ -185,13 +206,50 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
 
     private synchronized void requestEngine(int partition) {
         ReadyReplica replica = replicas.get(partition);
-        if (replica != null
-                && replica.engine == null
-                && !replica.isStarting
-                && streamsByPartition.containsKey(partition)) {
-            replica.isStarting = true;
+        if (replica == null
+                || replica.engine != null
+                || replica.startingAccount != null
+                || !streamsByPartition.containsKey(partition)) {
+            return;
+        }
+        replica.startingAccount = services.memory().tryOpenEngineAccount(partition);
+        if (replica.startingAccount == null) {
+            replica.waitStartNs = OptionalLong.of(
+                    replica.waitStartNs.orElse(services.runtime().getMonotonicNs()));
+        } else {
+            replica.waitStartNs = OptionalLong.empty();
             replica.stateSource.accept((sequence, records, dependencies) ->
                     startEngine(partition, replica, sequence, records, dependencies));
+        }
+    }
+
+    private synchronized void retryWaitingEngines() {
+        long nowNs = services.runtime().getMonotonicNs();
+        replicas.forEach((partition, replica) -> {
+            if (replica.waitStartNs.isEmpty()) {
+                return;
+            }
+            if (nowNs - replica.waitStartNs.getAsLong() > MEMORY_TIMEOUT_NS) {
+                refuseStreams(partition);
+            }
+            if (streamsByPartition.containsKey(partition)) {
+                requestEngine(partition);
+            } else {
+                replica.waitStartNs = OptionalLong.empty();
+            }
+        });
+    }
+
+    /** A stream without an announcement has the engine id 0. */
+    private void refuseStreams(int partition) {
+        LOG.warn("The engine of partition {} does not fit in memory, so its zones are refused", partition);
+        for (ZoneSubscription subscription : streamsByPartition.removeAll(partition)) {
+            subscription
+                    .sender()
+                    .send(SealedBatches.newBuilder()
+                            .setPartition(partition)
+                            .addBatches(subscription.createRefusal(1))
+                            .build());
         }
     }
 
@@ -201,20 +259,24 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
             long sequence,
             Supplier<byte[] @Nullable []> records,
             Map<Integer, Long> dependencies) {
-        replica.isStarting = false;
-        if (replica.equals(replicas.get(partition)) && streamsByPartition.containsKey(partition)) {
-            PartitionStreams engine = new PartitionStreams(
-                    partition,
-                    ++lastId,
-                    sequence,
-                    records,
-                    dependencies,
-                    services,
-                    failure -> scheduleRestart(partition, replica, failure));
-            streamsByPartition.get(partition).forEach(subscription -> announceStream(engine, subscription));
-            replica.engine = engine;
-            engine.requestTick();
+        EngineAccount memory = replica.startingAccount;
+        if (memory == null || !streamsByPartition.containsKey(partition)) {
+            replica.cancelStart();
+            return;
         }
+        replica.startingAccount = null;
+        PartitionStreams engine = new PartitionStreams(
+                partition,
+                ++lastId,
+                sequence,
+                records,
+                dependencies,
+                services,
+                memory,
+                failure -> scheduleRestart(partition, replica, failure));
+        streamsByPartition.get(partition).forEach(subscription -> announceStream(engine, subscription));
+        replica.engine = engine;
+        engine.requestTick();
     }
 
     /** The delay doubles while failures follow their restarts closely, since each restart builds all certificates. */
@@ -227,11 +289,16 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
                 : Math.min(2 * previous.delayNs(), MAX_RESTART_DELAY_NS);
         restarts.put(partition, new Restart(nowNs + delayNs, delayNs));
         services.registry().counter("skyline.candidate.restarts").increment();
-        LOG.error(
-                "The candidate streams of partition {} failed, and restart in {} ms",
-                partition,
-                TimeUnit.NANOSECONDS.toMillis(delayNs),
-                failure);
+        long delayMs = TimeUnit.NANOSECONDS.toMillis(delayNs);
+        if (failure instanceof PartitionStreams.QueueOverflowException) {
+            LOG.warn(
+                    "The engine of partition {} has no memory for its backlog, and restarts in {} ms",
+                    partition,
+                    delayMs);
+        } else {
+            LOG.error(
+                    "The candidate streams of partition {} failed, and restart in {} ms", partition, delayMs, failure);
+        }
         TaskGuard.scheduleTask(services.pool(), delayNs, () -> requestEngine(partition));
     }
 

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.candidate.ShippingCounters;
 import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.server.backlog.BacklogMeter;
+import com.dellwyn.skyline.server.memory.EngineAccount;
 import com.dellwyn.skyline.server.memory.HeapLedger;
 import com.dellwyn.skyline.server.model.EngineTicks;
 import com.dellwyn.skyline.server.model.Messages;
@@ -48,7 +49,17 @@ final class PartitionStreams implements CandidateSource.Sink<ZoneSubscription> {
             HeapLedger memory,
             MeterRegistry registry) {}
 
-    private record ClosedEpoch(long epoch, List<Runnable> entries) {}
+    /** The entries that wait for the engines exceed their share of the heap. A new engine reads the rows instead. */
+    static final class QueueOverflowException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private record ClosedEpoch(long epoch, List<Runnable> entries, long byteCount) {}
+
+    /** The header of a record's array, its slot and the reference to it. */
+    private static final int RECORD_OVERHEAD_BYTES = 24;
+
+    private static final int ENTRY_OVERHEAD_BYTES = 96;
 
     private static final int MAX_SEPARATE_EPOCH_COUNT = 30;
     private static final long MAX_TIMELY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -65,7 +76,7 @@ final class PartitionStreams implements CandidateSource.Sink<ZoneSubscription> {
     /** Is created by the first tick. */
     private final Supplier<CandidateSource<ZoneSubscription>> source;
 
-    private final HeapLedger.EngineAccount memory;
+    private final EngineAccount memory;
     private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
     private final Queue<ClosedEpoch> closedEpochs = new ConcurrentLinkedQueue<>();
     private final Map<ZoneSubscription, Long> streamIds = new LinkedHashMap<>();
@@ -83,6 +94,8 @@ final class PartitionStreams implements CandidateSource.Sink<ZoneSubscription> {
 
     /** The entries since the last closed epoch. For the group's thread only. */
     private List<Runnable> openEntries = new ArrayList<>();
+
+    private long openEntryBytes;
 
     /** The epoch of the entries that the source is applying, or has applied last. */
     private long epoch;
@@ -105,6 +118,7 @@ final class PartitionStreams implements CandidateSource.Sink<ZoneSubscription> {
             Supplier<byte[] @Nullable []> records,
             Map<Integer, Long> dependencies,
             Services services,
+            EngineAccount memory,
             Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
         this.services = services;
@@ -118,7 +132,7 @@ final class PartitionStreams implements CandidateSource.Sink<ZoneSubscription> {
         shippedCounter = registry.counter("skyline.candidate.changes.shipped");
         filteredCounter = registry.counter("skyline.candidate.changes.filtered");
         tickTimer = registry.timer("skyline.candidate.ticks");
-        memory = services.memory().openEngineAccount();
+        this.memory = memory;
         source = Suppliers.memoize(() -> new CandidateSource<>(
                 sequence,
                 records.get(),
@@ -159,7 +173,9 @@ final class PartitionStreams implements CandidateSource.Sink<ZoneSubscription> {
             isTickQueued = false;
             int requestCount = tickRequestCount.get();
             try {
-                if (!isStopped) {
+                if (isStopped) {
+                    memory.close();
+                } else {
                     runTick(tickRequestNs);
                     if (tickRequestCount.addAndGet(-requestCount) > 0) {
                         queueTick();
@@ -171,26 +187,44 @@ final class PartitionStreams implements CandidateSource.Sink<ZoneSubscription> {
                     stop();
                     failureHandler.accept(failure);
                 }
+                memory.close();
             }
         });
     }
 
-    void stop() {
-        isStopped = true;
-        memory.close();
-        backlog.close();
+    /** A tick that is running keeps the memory, so the next one releases it. */
+    synchronized void stop() {
+        if (!isStopped) {
+            isStopped = true;
+            backlog.close();
+            requestTick();
+        }
     }
 
     void addEntry(long sequence, int[] slots, byte[] @Nullable [] records, Map<Integer, Long> dependencies) {
-        if (!isStopped) {
-            openEntries.add(() -> source.get().applyEntry(sequence, slots, records, dependencies));
-            backlog.addInput(partition, slots.length);
+        long byteCount = ENTRY_OVERHEAD_BYTES;
+        for (byte[] record : records) {
+            byteCount += RECORD_OVERHEAD_BYTES + (record == null ? 0 : record.length);
         }
+        synchronized (this) {
+            if (isStopped) {
+                return;
+            }
+            if (memory.tryChargeEntry(byteCount)) {
+                openEntryBytes += byteCount;
+                openEntries.add(() -> source.get().applyEntry(sequence, slots, records, dependencies));
+                backlog.addInput(partition, slots.length);
+                return;
+            }
+            stop();
+        }
+        failureHandler.accept(new QueueOverflowException());
     }
 
     void closeEpoch(long closedEpoch) {
         if (!isStopped) {
-            closedEpochs.add(new ClosedEpoch(closedEpoch, openEntries));
+            closedEpochs.add(new ClosedEpoch(closedEpoch, openEntries, openEntryBytes));
+            openEntryBytes = 0;
             openEntries = new ArrayList<>();
             requestTick();
         }
@@ -242,8 +276,7 @@ final class PartitionStreams implements CandidateSource.Sink<ZoneSubscription> {
         sealedSequence = sequence;
         SealedBatches.Builder message = obtainMessage(subscription);
         if (kind == Kind.SNAPSHOT && changes.length > maxSnapshotBytes.getOrDefault(subscription, Long.MAX_VALUE)) {
-            message.addBatches(
-                    ZoneBatch.newBuilder().setSubscription(subscription.id()).setOmittedBytes(changes.length));
+            message.addBatches(subscription.createRefusal(changes.length));
         } else if (kind != Kind.DELTA || changes.length > 0 || generation > 0 || !dependencies.isEmpty()) {
             ZoneBatch.Builder batch = ZoneBatch.newBuilder()
                     .setSubscription(subscription.id())
@@ -258,6 +291,12 @@ final class PartitionStreams implements CandidateSource.Sink<ZoneSubscription> {
                     .setChanges(UnsafeByteOperations.unsafeWrap(changes));
             message.addBatches((dependencies.isEmpty() ? batch : batch.putAllDependencies(dependencies)).build());
         }
+    }
+
+    @Override
+    public void onRefused(ZoneSubscription subscription, long byteCount) {
+        streamIds.remove(subscription);
+        obtainMessage(subscription).addBatches(subscription.createRefusal(byteCount));
     }
 
     @Override
@@ -292,11 +331,12 @@ final class PartitionStreams implements CandidateSource.Sink<ZoneSubscription> {
     /** Each epoch has its own batch, so that every replica's stream has the same cuts, unless zones no longer wait for it. */
     private void sealEpochs() {
         int epochCount = closedEpochs.size();
-        for (int index = epochCount - 1; index >= 0; index--) {
+        for (int index = epochCount - 1; index >= 0 && !isStopped; index--) {
             ClosedEpoch closed = closedEpochs.remove();
             epoch = closed.epoch();
             isClosingEpoch = false;
             closed.entries().forEach(Runnable::run);
+            memory.releaseEntries(closed.byteCount());
             if (index < MAX_SEPARATE_EPOCH_COUNT) {
                 isClosingEpoch = true;
                 source.get().sealBatches();
@@ -304,6 +344,9 @@ final class PartitionStreams implements CandidateSource.Sink<ZoneSubscription> {
                     onSealed();
                 }
                 sendSealedMessages();
+                if (index > 0) {
+                    memory.setUsedBytes(source.get().countBytes());
+                }
             }
         }
         if (epochCount == 0) {

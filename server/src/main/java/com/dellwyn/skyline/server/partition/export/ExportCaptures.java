@@ -59,6 +59,7 @@ public final class ExportCaptures {
     private final long heapBytes;
     private boolean isMonitorRunning;
     private volatile boolean isSpilling;
+    private volatile long sampledBytes;
 
     public ExportCaptures(NodeRuntime runtime, Path spillDirectory, Disk disk, long heapBytes) {
         this.runtime = runtime;
@@ -137,6 +138,11 @@ public final class ExportCaptures {
         return exports.values().stream().flatMap(export -> export.captures.values().stream());
     }
 
+    /** Returns what the captures have recently kept on the heap. Takes no lock. */
+    public long getSampledBytes() {
+        return sampledBytes;
+    }
+
     private void monitorMemory() {
         do {
             runtime.parkThread(MEMORY_CHECK_INTERVAL.toNanos());
@@ -156,6 +162,7 @@ public final class ExportCaptures {
             isSpilling = true;
             runtime.startVirtualThread(this::spillCaptures);
         }
+        sampledBytes = getRetainedBytes();
         isMonitorRunning = !exports.isEmpty();
         return isMonitorRunning;
     }

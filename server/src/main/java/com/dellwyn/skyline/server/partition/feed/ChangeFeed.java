@@ -39,6 +39,9 @@ public final class ChangeFeed {
 
     static final int MAX_QUEUED_BYTES = 8 << 20;
 
+    /** With a lower limit, the group's thread would write most entries itself. */
+    private static final int MIN_QUEUE_LIMIT_BYTES = 128 << 10;
+
     private static final Logger LOG = LoggerFactory.getLogger(ChangeFeed.class);
 
     /** A file takes the writes of this part of the retention, and is kept that much longer for readers that are paging. */
@@ -54,6 +57,7 @@ public final class ChangeFeed {
     private final Duration fileLifetime;
     private final Queue<Entry> queue = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedByteCount = new AtomicLong();
+    private volatile int queueLimitBytes = MAX_QUEUED_BYTES;
     private final AtomicInteger gapCount = new AtomicInteger();
     private final NavigableMap<Long, FeedSegment> segments = new TreeMap<>();
 
@@ -90,15 +94,24 @@ public final class ChangeFeed {
      */
     public void addEntry(Entry entry) {
         queue.add(entry);
-        if (queuedByteCount.addAndGet(FeedBlocks.computeLength(entry)) > MAX_QUEUED_BYTES && writeFailure == null) {
+        if (queuedByteCount.addAndGet(FeedBlocks.computeLength(entry)) > queueLimitBytes && writeFailure == null) {
             flushEntries();
         }
+    }
+
+    /** Lowers the limit of the entries that wait in memory to about {@code byteCount}. */
+    public void limitQueue(long byteCount) {
+        queueLimitBytes = Math.clamp(byteCount, MIN_QUEUE_LIMIT_BYTES, MAX_QUEUED_BYTES);
+    }
+
+    public long getQueuedBytes() {
+        return queuedByteCount.get();
     }
 
     /** Returns why the replica must accept no more log entries, or null. Free of I/O. */
     public @Nullable String getFailure() {
         IOException failure = writeFailure;
-        return failure != null && queuedByteCount.get() > MAX_QUEUED_BYTES
+        return failure != null && queuedByteCount.get() > queueLimitBytes
                 ? "the change feed cannot be written: " + failure
                 : null;
     }

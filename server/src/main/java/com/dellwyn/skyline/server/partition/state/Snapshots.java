@@ -26,6 +26,11 @@ public final class Snapshots {
 
     private Snapshots() {}
 
+    /** Returns the heap that the snapshot of a state of {@code rowBytes} takes while it is encoded. */
+    public static long estimateEncodingBytes(long rowBytes) {
+        return Math.max(rowBytes, 2 * Math.min(rowBytes, MAX_COPIED_BYTES));
+    }
+
     /** Captures the rows. The supplier encodes them later, on any thread, and may be called once. */
     public static Supplier<List<byte[]>> captureState(PartitionState state) {
         SnapshotHeader header = state.createHeader();

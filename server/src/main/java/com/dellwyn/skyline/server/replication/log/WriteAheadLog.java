@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 public final class WriteAheadLog {
     private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
     private static final int MAX_FRAME_BUFFER_BYTES = 1 << 20;
-    private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+    private static final long MAX_UNSYNCED_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 32, 8 << 20, 64 << 20);
     /** A shorter stall may affect all disks of a group at once, and elections would only prolong it. */
     private static final long SYNC_TIMEOUT_MS = 10_000;
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * matters. For the event loop only.
  */
 final class PeerStream {
-    private static final int MAX_QUEUED_BYTES = 32 << 20;
+    private static final int MAX_QUEUED_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 32, 4 << 20, 32 << 20);
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final long RECONNECT_DELAY_MS = 50;
     private static final long MIN_ACCEPT_TIMEOUT_MS = 1_000;

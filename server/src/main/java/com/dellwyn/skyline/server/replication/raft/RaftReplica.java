@@ -38,7 +38,8 @@ public final class RaftReplica<R> implements Replica<R> {
     public static final int MAX_COMMAND_BYTES = 32 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
-    private static final long MAX_PROPOSED_BYTES = 128 << 20;
+    private static final long MAX_PROPOSED_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 8, MAX_COMMAND_BYTES, 128 << 20);
     private static final long REQUEST_TIMEOUT_MS = 5_000;
 
     /** Callers wait for 10 s. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.server.memory.BytePool;
+import com.dellwyn.skyline.server.memory.HeapLedger;
 import io.grpc.Status;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -19,7 +20,8 @@ class BodyBudgetTest {
     private final List<Status.Code> abortCodes = new ArrayList<>();
     private long nowNs;
     private final Counter refusals = new SimpleMeterRegistry().counter("refusals");
-    private final BodyBudget budget = new BodyBudget(MAX_REQUEST_BYTES, () -> {}, refusals, () -> nowNs);
+    private final BodyBudget budget = new BodyBudget(
+            MAX_REQUEST_BYTES, new HeapLedger(Runtime.getRuntime().maxMemory()), () -> {}, refusals, () -> nowNs);
 
     @Test
     void onlyUploadsBelowTheMinimumRateLoseTheirPermits() {

@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.gateway.watch.StreamBudget.Account;
 import com.dellwyn.skyline.server.gateway.watch.StreamBudget.Verdict;
+import com.dellwyn.skyline.server.memory.BytePool;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StreamBudgetTest {
     private static final int LIMIT_BYTES = 1 << 20;
 
-    private final StreamBudget budget = new StreamBudget(LIMIT_BYTES, 0);
+    private final StreamBudget budget = new StreamBudget(new BytePool(LIMIT_BYTES), 0);
     private final Account stalled = openAccount();
 
     @Test

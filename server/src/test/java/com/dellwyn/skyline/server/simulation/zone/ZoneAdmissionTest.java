@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.simulation.zone;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.model.Criteria;
@@ -198,6 +199,39 @@ final class ZoneAdmissionTest {
         assertThat(client.lastDeltas)
                 .hasEntrySatisfying(0L, delta -> assertThat(delta.getRefusal()).contains("heap of 8 MB"));
         assertThat(maxMessageBytes).hasValueBetween(1, heapBytes / 4);
+    }
+
+    @Test
+    void queryIsRefusedIfTheEngineOnAnotherNodeDoesNotFit() {
+        assignZonesToNode2(List.of(2));
+        var _ = startNode(2, 1L << 30);
+        node.engineLedger.setRowBytes(Map.of(0, HEAP_BYTES));
+        node.candidates.onReplicaReady(0, _ -> fail("the engine has read the rows"));
+        simulation.runFor(Duration.ofSeconds(6));
+        Recorder client = openUnfilteredQuery(2);
+
+        simulation.runFor(Duration.ofSeconds(50));
+
+        assertThat(client.lastDeltas)
+                .hasEntrySatisfying(0L, delta -> assertThat(delta.getRefusal()).contains("did not fit in memory"));
+    }
+
+    @Test
+    void engineRestartsFromTheRowsInsteadOfQueueingWithoutLimit() {
+        byte[][] records = {createRecord(0, new SplittableRandom(1))};
+        AtomicInteger startCount = new AtomicInteger();
+        node.candidates.onReplicaReady(0, reader -> {
+            startCount.incrementAndGet();
+            reader.readState(0, records::clone, Map.of());
+        });
+        simulation.runFor(Duration.ofSeconds(1));
+
+        for (int sequence = 1; sequence < 30_000; sequence++) {
+            node.candidates.onEntryApplied(0, sequence, new int[1], records, Map.of());
+        }
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(startCount).hasValue(2);
     }
 
     /** The zone may be refused or served. The simulation throws an {@link AssertionError} when it logs a failure. */

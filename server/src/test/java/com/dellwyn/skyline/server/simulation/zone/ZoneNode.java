@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 /** One process with the real coordinator and candidate roles. */
 final class ZoneNode {
     final SimulatedProcess process;
+    final HeapLedger engineLedger;
     final CandidateRole candidates;
     final CoordinatorRole coordinator;
     final MeterRegistry meters = new DelayingRegistry();
@@ -42,8 +43,8 @@ final class ZoneNode {
 
     ZoneNode(SimulatedProcess process, SimulatedNetwork network, Supplier<ClusterView> views) {
         this.process = process;
-        candidates = new CandidateRole(
-                process, process.createScheduler("partitions"), new HeapLedger(process.getMaxHeapBytes()), meters);
+        engineLedger = new HeapLedger(process.getMaxHeapBytes());
+        candidates = new CandidateRole(process, process.createScheduler("partitions"), engineLedger, meters);
         coordinator = new CoordinatorRole(new ZoneServices(
                 process.getNodeId(),
                 process,
