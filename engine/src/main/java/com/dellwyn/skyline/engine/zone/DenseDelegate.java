@@ -94,6 +94,11 @@ final class DenseDelegate {
         return meter.hasCostlyTrucks();
     }
 
+    /** Returns how many batches can delegate every truck. */
+    int countBatchesToDelegateAll() {
+        return Math.ceilDiv(trucks.current.getSlotLimit(), MAX_DELEGATIONS_PER_BATCH);
+    }
+
     /** Between batches, selects the trucks that overlap at any of {@code pickups} for the next. Returns whether there are any. */
     boolean detectOverlaps(List<Query> pickups, Supplier<Query[]> openQueries) {
         for (Query query : pickups) {

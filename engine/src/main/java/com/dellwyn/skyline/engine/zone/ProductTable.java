@@ -134,8 +134,8 @@ final class ProductTable {
         }
         for (TruckProducts products : pendingProducts) {
             if (!isEligible(products.owner) || parts.getFirstPart(products.owner) != products.part) {
-                // Its new certificate has made all pairs dirty.
-                releaseTruck(products);
+                // Its new certificate has made the pairs dirty that need a proof.
+                releaseTruck(products, dirty);
             } else if (products.savings < 0) {
                 returnToProofs(products, tree, dirty);
             } else {
@@ -238,11 +238,14 @@ final class ProductTable {
     }
 
     private void returnToProofs(TruckProducts products, TileTree tree, DirtyPairs dirty) {
-        releaseTruck(products);
+        releaseTruck(products, dirty);
         markReachedPairs(products.owner, products.part, tree, dirty);
     }
 
-    private void releaseTruck(TruckProducts products) {
+    /** The members become dirty, because only the products know of this batch's arrivals, and one of those may be a witness. */
+    private void releaseTruck(TruckProducts products, DirtyPairs dirty) {
+        products.visitTrackingGroups(group ->
+                group.queries.forEach(query -> dirty.addPairs(products.owner, query.treeIndex, query.treeIndex + 1)));
         productsByOwner.remove(products.owner);
         isAdoptedPart.clear(products.part);
         byteCount -= products.countedBytes;

@@ -128,7 +128,8 @@ final class ProductUpdater {
             int prunedLanes = settleLanes(block);
             for (int rest = requestedLanes & ~prunedLanes; rest != 0; rest &= rest - 1) {
                 int lane = Integer.numberOfTrailingZeros(rest);
-                if (block.numbers[VALUE + lane] == 0) {
+                // Below the cutoff a lane may ignore arrivals, so it must not keep the value of a lower cutoff.
+                if (block.numbers[VALUE + lane] < block.numbers[CUTOFF + lane]) {
                     block.numbers[VALUE + lane] = computeValue(block, lane);
                 }
             }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,18 @@ final class TruckProducts {
     double getValue(QueryGroup group) {
         ProductBlock block = findBlock(group);
         return block == null ? 0 : block.numbers[ProductBlock.VALUE + block.findLane(group)];
+    }
+
+    /** Visits the groups with a positive value, which include every query that stores a value for the truck. */
+    void visitTrackingGroups(Consumer<QueryGroup> visitor) {
+        for (ProductBlock block : blocks) {
+            for (int rest = block.usedLanes; rest != 0; rest &= rest - 1) {
+                int lane = Integer.numberOfTrailingZeros(rest);
+                if (block.numbers[ProductBlock.VALUE + lane] > 0) {
+                    visitor.accept(block.getGroup(lane));
+                }
+            }
+        }
     }
 
     /** There must be a block. */
