@@ -5,6 +5,7 @@ import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.bench.oracle.Oracle;
 import com.dellwyn.skyline.bench.workload.RandomWindows;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.certificate.SizeLimits;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
@@ -73,7 +74,8 @@ public final class EvaluatorSimulation {
                         isDense ? pick(4, 40, 640) : 16,
                         keepsProducts ? pick(0, 0, 1, 2) : WorkLimits.PROHIBITIVE_COST,
                         keepsProducts ? pick(20_000, Integer.MAX_VALUE, Integer.MAX_VALUE) : 0,
-                        minExpectedPickupCount);
+                        minExpectedPickupCount,
+                        SizeLimits.DEFAULT);
         // The reverse order shows a task that depends on an earlier one, and the workers show a state that is not
         // merged.
         Parallelism parallelism = (taskCount, workerLimit, task) -> {

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.bench.oracle.Oracle;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.certificate.SizeLimits;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
@@ -27,7 +28,8 @@ public final class DenseRoundingTest {
     private static final int TRUCK_COUNT = 12;
     private static final int SPREAD_E7 = 20;
     /** Delegates a truck at its first exact product, and lists only rivals within 100 m. */
-    private static final WorkLimits LIMITS = new WorkLimits(16, 256, 16, 64, 48, 0, 0, 6_000, 12, 12, 1 << 20, 500);
+    private static final WorkLimits LIMITS =
+            new WorkLimits(16, 256, 16, 64, 48, 0, 0, 6_000, 12, 12, 1 << 20, 500, SizeLimits.DEFAULT);
 
     @Test
     void answersAreExact() {

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.bench.oracle.Oracle;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.certificate.SizeLimits;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
@@ -29,8 +30,8 @@ public final class KeptProductsTest {
     private static final int QUERY_COUNT = 3;
 
     /** Makes every certificate with an overlapping rival partial, keeps all products, and splits and delegates nothing. */
-    private static final WorkLimits LIMITS =
-            new WorkLimits(0, 256, 2, 64, 1_000, Integer.MAX_VALUE, 192, 40_000, 640, 0, Integer.MAX_VALUE, 500);
+    private static final WorkLimits LIMITS = new WorkLimits(
+            0, 256, 2, 64, 1_000, Integer.MAX_VALUE, 192, 40_000, 640, 0, Integer.MAX_VALUE, 500, SizeLimits.DEFAULT);
 
     private final ZoneEvaluator evaluator =
             new ZoneEvaluator(new Tile(0, -0.5, 0.5, -0.5, 0.5), Parallelism.NONE, LIMITS);

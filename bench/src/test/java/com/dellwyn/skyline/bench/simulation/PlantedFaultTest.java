@@ -154,7 +154,6 @@ class PlantedFaultTest {
         search that covers a distant lane ; zone/ProductExtender ; Math.max(disc.radius(), radius) ; disc.radius()
         kept product that takes ties for dominance ; zone/DecodedFixes ; == criteria ? 1 : 0 ; == criteria ? 0 : 0
         group with the cutoff of its last query ; zone/QueryGroup ; Math.min(cutoff, query.cutoff) ; query.cutoff
-        released truck without new proofs ; zone/ProductTable ; markReachedPairs(products.owner, products.part, tree, dirty) ; tree.hashCode()
         region that misses an arrival ; zone/ProductExtender ; region.owners().add(rival) ; region.hashCode()
         region that outlives its watch ; zone/ProductUpdater ; products.regions.clear() ; products.regions.size()
         region taken for a larger disc ; zone/SearchedRegion ; + disc.radius() + Ball.MARGIN ; + disc.radius() / 2
@@ -174,6 +173,21 @@ class PlantedFaultTest {
         assertFaultIsFound(EvaluatorSimulation.class, "runSampledSeeds", fault, className, correctCode, faultyCode);
     }
 
+    /** Each search starts at a seed that shows its fault, which only saves time. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = ';', textBlock = """
+        release that keeps a pruned member ; zone/ProductTable ; products.visitTrackingGroups( ; List.<QueryGroup>of().forEach( ; 110 ; wrong answer
+        released truck without new proofs ; zone/ProductTable ; markReachedPairs(products.owner, dirty) ; tree.hashCode() ; 24 ; wrong answer
+        value of a lower cutoff ; zone/ProductUpdater ; lane] < block.numbers[CUTOFF + lane] ; lane] == 0 ; 0 ; wrong state
+        batches until no truck is costly ; zone/ZoneEvaluator ; batchCount < maxBatchCount ; maxBatchCount > 0 ; 243 ; unbounded work
+        """)
+    void transitionSimulationFindsFault(
+            String fault, String className, String correctCode, String faultyCode, long firstSeed, String message)
+            throws Exception {
+        compileWithFault(className, correctCode, faultyCode);
+        assertSeedsFail(TransitionSimulation.class, "runSeeds", firstSeed, firstSeed + 2_000, fault, message);
+    }
+
     private void assertFaultIsFound(
             Class<?> simulation,
             String methodName,
@@ -184,6 +198,12 @@ class PlantedFaultTest {
             throws Exception {
         int seedCount = methodName.equals("runSeeds") ? SimulationTest.SEED_COUNT : SimulationTest.DENSE_SEED_COUNT;
         compileWithFault(className, correctCode, faultyCode);
+        assertSeedsFail(simulation, methodName, 0, seedCount, fault, "wrong answer");
+    }
+
+    private void assertSeedsFail(
+            Class<?> simulation, String methodName, long firstSeed, long endSeed, String fault, String message)
+            throws Exception {
         List<URL> urls = new ArrayList<>(List.of(outputDirectory.toUri().toURL()));
         for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {
             urls.add(Path.of(entry).toUri().toURL());
@@ -195,13 +215,13 @@ class PlantedFaultTest {
 
             assertThatThrownBy(
                             () -> {
-                                for (long seed = 0; seed < seedCount; seed++) {
+                                for (long seed = firstSeed; seed < endSeed; seed++) {
                                     runSeeds.invoke(null, seed, seed + 1);
                                 }
                             },
                             fault)
                     .rootCause()
-                    .hasMessageContaining("wrong answer");
+                    .hasMessageContaining(message);
         }
     }
 

@@ -15,6 +15,7 @@ package com.dellwyn.skyline.engine.certificate;
  * @param keptBlockCost a truck keeps its products if that saves it more than this many factors for 16 pickups; at most {@link #PROHIBITIVE_COST}
  * @param maxKeptBytes but only while the zone's kept products take less memory than this
  * @param minExpectedPickupCount a zone without queries builds its certificates for at least this many pickups
+ * @param sizes those of steps, samples and caches
  */
 public record WorkLimits(
         int maxOverlapCount,
@@ -28,11 +29,12 @@ public record WorkLimits(
         int maxDenseRivalCount,
         int keptBlockCost,
         int maxKeptBytes,
-        int minExpectedPickupCount) {
+        int minExpectedPickupCount,
+        SizeLimits sizes) {
     public static final int PROHIBITIVE_COST = 1 << 20;
 
     public static final WorkLimits DEFAULT =
-            new WorkLimits(8, 256, 2, 64, 48, 200_000, 192, 40_000, 640, 7, 256 << 20, 500);
+            new WorkLimits(8, 256, 2, 64, 48, 200_000, 192, 40_000, 640, 7, 256 << 20, 500, SizeLimits.DEFAULT);
 
     public WorkLimits withMinOverlapFixCount(int count) {
         return new WorkLimits(
@@ -47,6 +49,7 @@ public record WorkLimits(
                 maxDenseRivalCount,
                 keptBlockCost,
                 maxKeptBytes,
-                minExpectedPickupCount);
+                minExpectedPickupCount,
+                sizes);
     }
 }

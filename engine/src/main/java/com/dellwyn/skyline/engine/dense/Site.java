@@ -30,9 +30,6 @@ final class Site {
     /** A new tile must reduce the slack to this share. That of a distant pickup is never 0. */
     private static final double MIN_SLACK_GAIN = 0.6;
 
-    private static final int MAX_TILE_COUNT = 192;
-    private static final int MAX_EMPTY_TILE_COUNT = 96;
-
     /** The origin of the float coordinates of the site's fixes and pickups. */
     final Point origin;
 
@@ -55,7 +52,10 @@ final class Site {
     /** The number of queries when their growth last allowed new tiles. */
     private int tiledQueryCount;
 
-    Site(Point origin, double radius) {
+    private final int maxTileCount;
+
+    Site(Point origin, double radius, int maxTileCount) {
+        this.maxTileCount = maxTileCount;
         this.radius = radius;
         this.origin = origin;
     }
@@ -71,7 +71,7 @@ final class Site {
         IntList unassigned = newHandles;
         if (sample == null
                 || 4 * addedTruckCount > 3 * truckCount
-                || pickupsByTile.stream().filter(TilePickups::isEmpty).count() > MAX_EMPTY_TILE_COUNT) {
+                || pickupsByTile.stream().filter(TilePickups::isEmpty).count() > maxTileCount / 2) {
             sample = sampler.get();
             addedTruckCount = 0;
             tiledQueryCount = 0;
@@ -115,7 +115,7 @@ final class Site {
                 : pickupsByTile.get(bestTile).handles.length
                         + additions.getOrDefault(bestTile, IntList.of()).size();
         if (bestSlack * (1 + pickupCount / HALF_SLACK_PICKUP_COUNT) <= maxSlackShare * view.depth()
-                || tiles.getTileCount() == MAX_TILE_COUNT) {
+                || tiles.getTileCount() == maxTileCount) {
             return bestTile;
         }
         RingTiles.RingTile tile = view.createTile();

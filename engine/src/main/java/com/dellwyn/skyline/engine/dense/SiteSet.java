@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.dense;
 
+import com.dellwyn.skyline.engine.certificate.SizeLimits;
 import com.dellwyn.skyline.engine.geometry.Point;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -13,10 +14,14 @@ final class SiteSet {
     private static final double SITE_RADIUS_IN_RADII = 12;
 
     private static final double MIN_SITE_RADIUS_CM = 100_000;
-    private static final int MAX_SITE_COUNT = 16;
     private static final int SAMPLE_SIZE = 64;
 
     private final List<Site> sites = new ArrayList<>();
+    private final SizeLimits sizes;
+
+    SiteSet(SizeLimits sizes) {
+        this.sizes = sizes;
+    }
 
     /** Moves {@code truck}, which must then be rebuilt, to the site for {@code cloud}. */
     void assignTruck(DenseTruck truck, Cloud cloud) {
@@ -25,8 +30,9 @@ final class SiteSet {
                 .orElse(null);
         double radius = Math.max(MIN_SITE_RADIUS_CM, SITE_RADIUS_IN_RADII * cloud.radius);
         if (site == null
-                || (sites.size() < MAX_SITE_COUNT && measureDistance(site, cloud) > Math.max(radius, site.radius))) {
-            site = new Site(new Point(cloud.centreX, cloud.centreY, cloud.centreZ), radius);
+                || (sites.size() < sizes.maxSiteCount()
+                        && measureDistance(site, cloud) > Math.max(radius, site.radius))) {
+            site = new Site(new Point(cloud.centreX, cloud.centreY, cloud.centreZ), radius, sizes.maxTileCount());
             sites.add(site);
         }
         if (!site.equals(truck.site)) {

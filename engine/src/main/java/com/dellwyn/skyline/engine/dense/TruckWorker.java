@@ -8,8 +8,6 @@ import java.util.List;
 
 /** Keeps the pairs of one dense truck at a time valid. Several may work on different trucks at once. */
 final class TruckWorker {
-    /** Bounds the drift of a stored product to 1e-11. */
-    private static final int MAX_EVENT_COUNT = 50_000;
 
     final ResultLog results = new ResultLog();
 
@@ -21,6 +19,7 @@ final class TruckWorker {
     private final RivalEvents events = new RivalEvents();
     private final RingScreen screen = new RingScreen();
     private final PairProver prover;
+    private final int maxEventCount;
     private final IntArrayList screenedHandles = new IntArrayList();
     private final IntArrayList formerMemberships = new IntArrayList();
 
@@ -31,7 +30,9 @@ final class TruckWorker {
     private long newPairCount;
     private long pairUpdateCount;
 
-    TruckWorker(RivalSearch search, CloudCache clouds, QueryTable queries, int minStoredFactorCount) {
+    TruckWorker(
+            RivalSearch search, CloudCache clouds, QueryTable queries, int minStoredFactorCount, int maxEventCount) {
+        this.maxEventCount = maxEventCount;
         this.clouds = clouds;
         this.queries = queries;
         this.search = search;
@@ -50,7 +51,7 @@ final class TruckWorker {
 
     /** Logs the probabilities of {@code truck} that a batch may have changed, each at most once. */
     void applyChanges(DenseTruck truck, ChangeSet changes, boolean isRecordChanged) {
-        if (!truck.isValid || truck.rivals.isDegraded() || truck.eventCount > MAX_EVENT_COUNT) {
+        if (!truck.isValid || truck.rivals.isDegraded() || truck.eventCount > maxEventCount) {
             rebuildTruck(truck);
             return;
         }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
+import com.dellwyn.skyline.engine.certificate.SizeLimits;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
@@ -20,16 +21,13 @@ final class CriteriaTree {
     /** A row with the slack of its leaf, and the two entries by slot. */
     static final int BYTES_PER_TRUCK = 64;
 
-    private static final int MAX_LEAF_SIZE = 96;
     private static final int SAMPLE_SIZE = 31;
     private static final int AXIS_COUNT = 3;
 
     /** The criteria by which the levels of a city divide in turn. -1 stands for the widest axis. */
     private static final int[] TURNS = {0, 1, 2, -1};
 
-    /** Nodes that are larger and wider than this are divided only by position. */
-    private static final int MIN_SPATIAL_SIZE = 2_048;
-
+    /** Large nodes that are wider than this are divided only by position. */
     private static final float MIN_SPATIAL_EXTENT = (float) (100 / Point.EARTH_RADIUS_MILES);
 
     /** Selects trucks by their criteria, and by the chord from {@link #origin} to their nearest fixes. */
@@ -98,6 +96,7 @@ final class CriteriaTree {
         }
     }
 
+    private final SizeLimits sizes;
     private Node root = new Node();
     private @Nullable Node[] leaves = {};
     private int[] rows = {};
@@ -107,6 +106,10 @@ final class CriteriaTree {
     private int insertionCount;
 
     private int builtCount;
+
+    CriteriaTree(SizeLimits sizes) {
+        this.sizes = sizes;
+    }
 
     /** Adds or replaces the truck in {@code slot}. */
     void putTruck(int slot, long criteria, Ball ball) {
@@ -139,7 +142,7 @@ final class CriteriaTree {
     }
 
     void rebuildIfDegraded() {
-        if (insertionCount <= builtCount + MAX_LEAF_SIZE) {
+        if (insertionCount <= builtCount + sizes.maxTreeLeafSize()) {
             return;
         }
         List<Node> pending = new ArrayList<>(List.of(root));
@@ -207,12 +210,12 @@ final class CriteriaTree {
     }
 
     private void divideNode(Node node, int turn) {
-        if (node.size <= MAX_LEAF_SIZE) {
+        if (node.size <= sizes.maxTreeLeafSize()) {
             return;
         }
         int axis = node.getExtent(0) > node.getExtent(1) ? 0 : 1;
         axis = node.getExtent(2) > node.getExtent(axis) ? 2 : axis;
-        if (node.size >= MIN_SPATIAL_SIZE && node.getExtent(axis) > MIN_SPATIAL_EXTENT) {
+        if (node.size >= sizes.minSpatialNodeSize() && node.getExtent(axis) > MIN_SPATIAL_EXTENT) {
             // The middle separates a city from the land around it, where the median would divide the city.
             if (tryDivide(node, axis, node.box[axis] + node.getExtent(axis) / 2, turn)) {
                 return;

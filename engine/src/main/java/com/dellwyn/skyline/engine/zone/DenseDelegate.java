@@ -29,8 +29,6 @@ import java.util.stream.IntStream;
  * {@link AnswerWriter} cancels the removals.
  */
 final class DenseDelegate {
-    /** Bounds the time that one batch spends on the first proofs of delegated trucks. */
-    private static final int MAX_DELEGATIONS_PER_BATCH = 6_000;
 
     /** A delegated truck returns if fewer pickups are within the reach that its certificate had. */
     private static final int MIN_PICKUP_COUNT = 2;
@@ -96,7 +94,8 @@ final class DenseDelegate {
 
     /** Returns how many batches can delegate every truck. */
     int countBatchesToDelegateAll() {
-        return Math.ceilDiv(trucks.current.getSlotLimit(), MAX_DELEGATIONS_PER_BATCH);
+        return Math.ceilDiv(
+                fleet.getTrucks().getTruckCount(), fleet.getSizeLimits().maxDelegationsPerBatch());
     }
 
     /** Between batches, selects the trucks that overlap at any of {@code pickups} for the next. Returns whether there are any. */
@@ -154,7 +153,8 @@ final class DenseDelegate {
                 }
             }
         }
-        IntArrayList costlySlots = meter.takeCostlySlots(trucks.current.getSlotLimit(), MAX_DELEGATIONS_PER_BATCH);
+        IntArrayList costlySlots = meter.takeCostlySlots(
+                trucks.current.getSlotLimit(), fleet.getSizeLimits().maxDelegationsPerBatch());
         for (int position = 0; position < costlySlots.size(); position++) {
             int slot = costlySlots.getInt(position);
             if (owners.exists(slot) && !delegations.containsKey(slot) && coversManyPickups(slot, queries)) {

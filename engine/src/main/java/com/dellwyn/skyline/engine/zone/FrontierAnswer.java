@@ -28,6 +28,10 @@ final class FrontierAnswer {
         this.tree = tree;
     }
 
+    QueryFrontier getFrontier() {
+        return frontier;
+    }
+
     long countBytes() {
         return FIXED_BYTES
                 + (long) QueryFrontier.BYTES_PER_ROW * frontier.slots.length

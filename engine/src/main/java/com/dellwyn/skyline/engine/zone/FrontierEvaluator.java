@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.certificate.SizeLimits;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.NearbyTrucks;
 import com.dellwyn.skyline.engine.model.TruckRecord;
@@ -17,23 +18,28 @@ import org.jspecify.annotations.Nullable;
  * The evaluator of a zone of {@link NearbyTrucks}. Its queries have different selectors, so no certificate could serve two of them,
  * and each keeps a {@link QueryFrontier} instead. See journal/query-filters.md. Not thread-safe.
  */
-final class FrontierEvaluator implements AnswerEvaluator {
+public final class FrontierEvaluator implements AnswerEvaluator {
     private static final int MAX_WORKER_COUNT = 8;
 
     private final ZoneTrucks trucks;
     private final Parallelism parallelism;
     private final MemoryBudget budget;
-    private final CriteriaTree tree = new CriteriaTree();
+    private final CriteriaTree tree;
     private final List<FrontierUpdater> updaters;
     private final FrontierCost cost;
     private final Map<Query, FrontierAnswer> answers = new LinkedHashMap<>();
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
 
-    FrontierEvaluator(ZoneTrucks trucks, Parallelism parallelism, MemoryBudget budget) {
+    public FrontierEvaluator(Parallelism parallelism, SizeLimits sizes, MemoryBudget budget) {
+        this(new ZoneTrucks(), parallelism, sizes, budget);
+    }
+
+    FrontierEvaluator(ZoneTrucks trucks, Parallelism parallelism, SizeLimits sizes, MemoryBudget budget) {
         this.trucks = trucks;
         this.parallelism = parallelism;
         this.budget = budget;
-        updaters = Stream.generate(() -> new FrontierUpdater(trucks, tree))
+        tree = new CriteriaTree(sizes);
+        updaters = Stream.generate(() -> new FrontierUpdater(trucks, tree, sizes.minIndexedFrontierSize()))
                 .limit(MAX_WORKER_COUNT)
                 .toList();
         cost = new FrontierCost(updaters.getFirst());
@@ -100,6 +106,16 @@ final class FrontierEvaluator implements AnswerEvaluator {
                 trucks.current.countBytes() + (long) CriteriaTree.BYTES_PER_TRUCK * trucks.current.getSlotLimit(),
                 answers.values().stream().mapToLong(FrontierAnswer::countBytes).sum(),
                 extraBytes));
+    }
+
+    @Override
+    public void auditState() {
+        answers.forEach((query, answer) -> StateAudit.auditFrontier(
+                query, answer.getFrontier(), updaters.getFirst().buildFrontier(query.parameters, 0)));
+    }
+
+    boolean isOpen(Query query) {
+        return answers.containsKey(query);
     }
 
     private FrontierAnswer getAnswer(Query query) {

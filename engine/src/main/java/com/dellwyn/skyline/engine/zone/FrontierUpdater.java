@@ -28,6 +28,7 @@ final class FrontierUpdater {
 
     private final ZoneTrucks trucks;
     private final CriteriaTree tree;
+    private final int minIndexedSize;
     private final Probability probability = new Probability();
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private final long[] chords = new long[TruckRecord.MAX_FIX_COUNT];
@@ -46,7 +47,8 @@ final class FrontierUpdater {
     private int witnessCount;
     private long rivalCount;
 
-    FrontierUpdater(ZoneTrucks trucks, CriteriaTree tree) {
+    FrontierUpdater(ZoneTrucks trucks, CriteriaTree tree, int minIndexedSize) {
+        this.minIndexedSize = minIndexedSize;
         this.trucks = trucks;
         this.tree = tree;
     }
@@ -58,7 +60,7 @@ final class FrontierUpdater {
 
     /** Considers only the slots without a bit of {@code slotMask}. */
     QueryFrontier buildFrontier(QueryParameters newParameters, int slotMask) {
-        selectQuery(new QueryFrontier(), newParameters);
+        selectQuery(new QueryFrontier(minIndexedSize), newParameters);
         rivalCount = 0;
         tree.searchTrucks(new UncoveredSearch(0, 0, Long.MAX_VALUE, slotMask));
         isDirty.or(isListed);

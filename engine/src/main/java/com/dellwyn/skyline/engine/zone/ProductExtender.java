@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.certificate.SizeLimits;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Box;
 import com.dellwyn.skyline.engine.geometry.Direction;
@@ -30,18 +31,10 @@ final class ProductExtender implements TruckIndex.GroupVisitor {
 
     private static final float MAX_ADDED_RADIUS = (float) (50_000 * Direction.METRE);
 
-    /** Among thousands of rivals, those of a few leaves of the index usually make a proof. */
-    private static final int FIRST_LEAF_COUNT = 48;
-
-    /** The rivals of a search are ranked in portions of this size. */
-    private static final int RANKED_COUNT = 256;
-
     private static final int FIRST_READ_COUNT = 4;
 
     /** A search covers this much more than its disc, so that its result serves the pickups nearby. */
     private static final float REGION_GROWTH = 1.02f;
-
-    private static final int MAX_REGION_COUNT = 32;
 
     private record Watched(int part, Ball disc) {}
 
@@ -49,6 +42,7 @@ final class ProductExtender implements TruckIndex.GroupVisitor {
     int searchCount;
 
     private final CertifiedFleet fleet;
+    private final SizeLimits sizes;
     private final TruckTable rows;
     private final TruckOwners owners;
     private final PartTable parts;
@@ -83,6 +77,7 @@ final class ProductExtender implements TruckIndex.GroupVisitor {
         this.owners = owners;
         this.parts = parts;
         this.kernel = kernel;
+        sizes = fleet.getSizeLimits();
         rows = fleet.getTrucks();
     }
 
@@ -155,7 +150,7 @@ final class ProductExtender implements TruckIndex.GroupVisitor {
                 }
             }
         }
-        target.regions.removeIf(region -> region.owners().size() > 2 * SearchedRegion.MAX_OWNER_COUNT);
+        target.regions.removeIf(region -> region.owners().size() > 2 * sizes.maxRegionOwnerCount());
     }
 
     @Override
@@ -164,11 +159,11 @@ final class ProductExtender implements TruckIndex.GroupVisitor {
             int owner = parts.getOwner(slots[position]);
             Ball ball = rows.getBall(slots[position]);
             rankRival(owner, ball);
-            if (found.owners().size() <= SearchedRegion.MAX_OWNER_COUNT && found.meetsCloud(ball)) {
+            if (found.owners().size() <= sizes.maxRegionOwnerCount() && found.meetsCloud(ball)) {
                 found.owners().add(owner);
             }
         }
-        return rankedRivals.size() < RANKED_COUNT || applyRankedRivals();
+        return rankedRivals.size() < sizes.rankedRivalCount() || applyRankedRivals();
     }
 
     /** Closes the leading lane, and returns the lanes that became complete. */
@@ -212,7 +207,7 @@ final class ProductExtender implements TruckIndex.GroupVisitor {
         TruckIndex index = fleet.getIndex();
         Box box = index.getPlane().enclose(ball);
         List<Ball> discs = TruckIndex.isWide(box) ? List.of(ball) : List.of();
-        for (int maxLeafCount = FIRST_LEAF_COUNT; ; maxLeafCount = Integer.MAX_VALUE) {
+        for (int maxLeafCount = sizes.firstLeafCount(); ; maxLeafCount = Integer.MAX_VALUE) {
             found.owners().clear();
             index.sampleDominators(frontier, criteria, box, discs, false, maxLeafCount);
             index.visitDominatorGroups(frontier, criteria, this);
@@ -223,8 +218,8 @@ final class ProductExtender implements TruckIndex.GroupVisitor {
                 break;
             }
         }
-        if (found.owners().size() <= SearchedRegion.MAX_OWNER_COUNT) {
-            if (products.regions.size() == MAX_REGION_COUNT) {
+        if (found.owners().size() <= sizes.maxRegionOwnerCount()) {
+            if (products.regions.size() == sizes.maxRegionCount()) {
                 products.regions.removeFirst();
             }
             products.regions.add(found);

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class ProductTable {
     private static final int TYPICAL_LANE_BYTES = 300;
 
-    /** Bounds the time that a batch spends on adopting trucks that it does not concern, to about 20 ms. */
-    private static final int MAX_EARLY_LANE_COUNT = 8_192;
+    /** Each batch moves {@link #laneBytes} toward the typical value by one part in this many. */
+    private static final int LANE_BYTES_DECAY_DIVISOR = 256;
 
     private final CertifiedFleet fleet;
     private final TruckOwners owners;
@@ -50,6 +50,9 @@ final class ProductTable {
     private int rivalIndexLimit;
     private int compactChunkCount;
     private long byteCount;
+
+    /** The expected size of a new lane. A release for lack of memory measures it, so that the next batch does not undo that. */
+    private long laneBytes = TYPICAL_LANE_BYTES;
 
     ProductTable(
             CertifiedFleet fleet, TruckOwners owners, PartTable parts, WatchTable watches, SavingEstimates estimates) {
@@ -84,6 +87,15 @@ final class ProductTable {
     @Nullable
     TruckProducts findProducts(int owner) {
         return isEmpty() ? null : productsByOwner.get(owner);
+    }
+
+    /** Returns whether the next change of {@code rival} reaches {@code owner}. */
+    boolean hasReverseEntry(int rival, int owner) {
+        IntArrayList entries = new IntArrayList();
+        if (TruckOwners.convertToIndex(rival) < rivalIndexLimit) {
+            reverseLists.collectSlots(TruckOwners.convertToIndex(rival), entries);
+        }
+        return entries.contains(owner);
     }
 
     /** Records what kept products would have saved the truck in {@code slot}. */
@@ -143,6 +155,7 @@ final class ProductTable {
             }
         }
         pendingProducts.clear();
+        laneBytes -= Math.ceilDiv(laneBytes - TYPICAL_LANE_BYTES, LANE_BYTES_DECAY_DIVISOR);
         if (byteCount < maxBytes) {
             adoptCostlyTrucks(maxBytes - byteCount, tree, dirty);
         } else if (byteCount > maxBytes + maxBytes / 2) {
@@ -200,36 +213,42 @@ final class ProductTable {
 
     /** Those that need proofs anyway go first. */
     private void adoptCostlyTrucks(long freeBytes, TileTree tree, DirtyPairs dirty) {
-        long freeLaneCount = freeBytes / TYPICAL_LANE_BYTES;
+        long freeLaneCount = freeBytes / laneBytes;
         for (int position = 0, end = dirty.getRangeCount(); position < end && freeLaneCount > 0; position++) {
             int owner = dirty.getOwner(position);
             if (!TruckOwners.isGroup(owner) && isCostly.get(owner)) {
-                freeLaneCount -= adoptIfEligible(owner, tree, dirty);
+                freeLaneCount -= adoptIfEligible(owner, freeLaneCount, tree, dirty);
             }
         }
-        freeLaneCount = Math.min(freeLaneCount, MAX_EARLY_LANE_COUNT);
-        for (int slot = isCostly.nextSetBit(0); slot >= 0 && freeLaneCount > 0; slot = isCostly.nextSetBit(slot)) {
-            freeLaneCount -= adoptIfEligible(slot, tree, dirty);
+        long reservedCount = Math.max(0, freeLaneCount - fleet.getSizeLimits().maxEarlyLaneCount());
+        for (int slot = isCostly.nextSetBit(0);
+                slot >= 0 && freeLaneCount > reservedCount;
+                slot = isCostly.nextSetBit(slot)) {
+            freeLaneCount -= adoptIfEligible(slot, freeLaneCount, tree, dirty);
         }
     }
 
-    /** Returns about the number of new lanes. */
-    private int adoptIfEligible(int slot, TileTree tree, DirtyPairs dirty) {
+    /** Returns about the number of new lanes, which is 0 for a truck that needs more than {@code freeLaneCount}. */
+    private int adoptIfEligible(int slot, long freeLaneCount, TileTree tree, DirtyPairs dirty) {
         isCostly.clear(slot);
         savings[slot] = estimates.getMinSum();
-        if (!isEligible(slot)) {
+        if (!isEligible(slot) || findReachedQueries(parts.getFirstPart(slot), tree) > freeLaneCount) {
             return 0;
         }
         TruckProducts products = new TruckProducts(slot, parts.getFirstPart(slot));
         watches.removePart(products.part);
         productsByOwner.put(slot, products);
         isAdoptedPart.set(products.part);
-        markReachedPairs(slot, products.part, tree, dirty);
+        markReachedPairs(slot, dirty);
         products.savings = estimates.getInitialSum(reachedQueries.cardinality());
         return ProductBlock.WIDTH + reachedQueries.cardinality();
     }
 
     private void releaseTrucks(long maxBytes, TileTree tree, DirtyPairs dirty) {
+        long laneCount = productsByOwner.values().stream()
+                .mapToLong(TruckProducts::getLaneCount)
+                .sum();
+        laneBytes = Math.max(laneBytes, byteCount / Math.max(ProductBlock.WIDTH, laneCount));
         for (TruckProducts products : List.copyOf(productsByOwner.values())) {
             if (byteCount > maxBytes) {
                 returnToProofs(products, tree, dirty);
@@ -239,7 +258,8 @@ final class ProductTable {
 
     private void returnToProofs(TruckProducts products, TileTree tree, DirtyPairs dirty) {
         releaseTruck(products, dirty);
-        markReachedPairs(products.owner, products.part, tree, dirty);
+        var _ = findReachedQueries(products.part, tree);
+        markReachedPairs(products.owner, dirty);
     }
 
     /** The members become dirty, because only the products know of this batch's arrivals, and one of those may be a witness. */
@@ -258,11 +278,16 @@ final class ProductTable {
         }
     }
 
-    private void markReachedPairs(int owner, int part, TileTree tree, DirtyPairs dirty) {
+    /** Sets {@link #reachedQueries} to those for which {@code part} lists no witness, and returns their number. */
+    private int findReachedQueries(int part, TileTree tree) {
         fleet.getCertificates().view(part, view);
         reachedQueries.clear();
         tree.markReachedQueries(view, scratch, false, reachedQueries);
         view.releaseView();
+        return reachedQueries.cardinality();
+    }
+
+    private void markReachedPairs(int owner, DirtyPairs dirty) {
         dirty.addOwner(owner);
         reachedQueries.stream().forEach(index -> dirty.addPairs(owner, index, index + 1));
     }

@@ -20,9 +20,8 @@ import java.util.List;
  * back its writes to shared structures until {@link #flush}.
  */
 final class ProductUpdater {
-    /** Each operation adds a relative error of about 2e-16, so a value stays within {@link #MAX_DRIFT}. */
-    private static final int MAX_OPERATION_COUNT = 10_000;
 
+    /** Bounds the error of a value after the default number of operations between restarts. */
     private static final double MAX_DRIFT = 4e-12;
 
     /** A lane stays complete down to this share of its cutoff, which spares it a search when it rises again. */
@@ -326,7 +325,7 @@ final class ProductUpdater {
     /** Restores the block's invariant, except in the returned lanes, which must be removed. The kernel then has the sums. */
     private int settleLanes(ProductBlock block) {
         loadBlock(block);
-        block.needsRestart |= block.operationCount > MAX_OPERATION_COUNT + block.rivalCount;
+        block.needsRestart |= block.operationCount > fleet.getSizeLimits().maxOperationCount() + block.rivalCount;
         int highLanes = block.needsRestart ? 0 : kernel.sumProducts(block, 1);
         if (block.needsRestart || (highLanes & kernel.inexactLanes) != 0) {
             restartProducts(block);

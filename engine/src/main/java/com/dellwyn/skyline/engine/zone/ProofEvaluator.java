@@ -206,7 +206,12 @@ final class ProofEvaluator {
             long completeSquaredChord = isMember ? liveSquaredChords[rank] : Watch.NONE;
             long squaredChord = Math.max(unlistedSquaredChords[rank], completeSquaredChord);
             if (squaredChord != Watch.NONE) {
-                Watch watch = new Watch(query, squaredChord, completeSquaredChord, unlistedRivals[rank]);
+                Watch watch = new Watch(
+                        query,
+                        squaredChord,
+                        completeSquaredChord,
+                        unlistedRivals[rank],
+                        fleet.getSizeLimits().maxWatchedRivalCount());
                 watches.add(new WatchChange(part, query, watch));
             } else {
                 endWatch(part, query);

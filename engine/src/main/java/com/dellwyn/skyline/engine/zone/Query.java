@@ -70,6 +70,10 @@ public final class Query {
                 + (prefix == null ? 0 : prefix.countBytes());
     }
 
+    public boolean hasWindow() {
+        return prefix != null;
+    }
+
     AnswerPrefix getPrefix() {
         return Objects.requireNonNull(prefix);
     }

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class QueryFrontier {
     static final int BYTES_PER_ROW = 36 + FrontierIndex.BYTES_PER_ROW;
 
-    /** A scan of fewer rows is as fast as the index. */
-    private static final int MIN_INDEXED_SIZE = 96;
-
     int size;
     int[] slots = {};
     long[] criteria = {};
@@ -31,6 +28,17 @@ final class QueryFrontier {
 
     /** The rows that can be added until the index is replaced, so that its buckets follow the rows. */
     private int remainingAdditionCount;
+
+    private final int minIndexedSize;
+
+    /** Creates one without an index. */
+    QueryFrontier() {
+        this(Integer.MAX_VALUE);
+    }
+
+    QueryFrontier(int minIndexedSize) {
+        this.minIndexedSize = minIndexedSize;
+    }
 
     /** Returns the new row, whose value is 0. */
     int addRow(int slot, long truckCriteria, long nearChord, long farChord) {
@@ -159,7 +167,7 @@ final class QueryFrontier {
 
     /** Returns null if the frontier is too small for an index. */
     private @Nullable FrontierIndex prepareIndex() {
-        if (index == null && size >= MIN_INDEXED_SIZE) {
+        if (index == null && size >= minIndexedSize) {
             index = new FrontierIndex(this);
             remainingAdditionCount = size;
         }

@@ -24,6 +24,10 @@ final class QuerySet {
         return queries.size();
     }
 
+    List<Query> listQueries() {
+        return List.copyOf(queries);
+    }
+
     long countBytes() {
         return queries.stream().mapToLong(Query::countBytes).sum();
     }

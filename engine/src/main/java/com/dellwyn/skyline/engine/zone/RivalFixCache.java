@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RivalFixCache {
     private static final float REGION_GROWTH = 2;
-    private static final int MAX_RIVAL_COUNT = 1 << 13;
 
     private final TruckOwners owners;
     private final PartTable parts;
     private final int minReadCount;
+    private final int maxRivalCount;
     private final Frontier frontier = new Frontier();
     private final FixColumns fixes = new FixColumns();
     private final IntArrayList partsByFix = new IntArrayList();
@@ -37,10 +37,11 @@ final class RivalFixCache {
 
     private long nextReadCount;
 
-    RivalFixCache(TruckOwners owners, PartTable parts, int minReadCount) {
+    RivalFixCache(TruckOwners owners, PartTable parts, int minReadCount, int maxRivalCount) {
         this.owners = owners;
         this.parts = parts;
         this.minReadCount = minReadCount;
+        this.maxRivalCount = maxRivalCount;
     }
 
     /** Must precede each change of the trucks. */
@@ -75,7 +76,7 @@ final class RivalFixCache {
                 region == null ? radius : Math.max(radius, region.computeChord(disc) + region.radius()));
         int rivalCount =
                 index.searchDominators(frontier, criteria, index.getPlane().enclose(newRegion), false);
-        if (rivalCount > Math.min(readCount, MAX_RIVAL_COUNT)) {
+        if (rivalCount > Math.min(readCount, maxRivalCount)) {
             nextReadCount = Math.max(rivalCount, readCount + readCount / 2);
             return false;
         }

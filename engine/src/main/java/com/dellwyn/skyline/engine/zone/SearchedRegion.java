@@ -11,8 +11,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  * @param owners each rival that is not closed and meets the ball, and some owners that no longer do
  */
 record SearchedRegion(Ball ball, IntArrayList owners) {
-    /** With more, ranking them would cost as much as a search. */
-    static final int MAX_OWNER_COUNT = 48;
 
     /** The heap usage with few owners. */
     static final int BYTE_COUNT = 200;

@@ -31,9 +31,9 @@ final class StoredAnswers {
 
     private static final int PAIRS_PER_TASK = 256;
 
-    /** Bounds what workers hold back until they are flushed. A pair's watch takes up to 2 KB, so a wave takes at most 1/16 of the heap. */
-    private static final int MAX_WAVE_PAIR_COUNT =
-            Math.clamp(Runtime.getRuntime().maxMemory() / (32 << 10), 1 << 12, 1 << 18);
+    /** A pair's watch takes up to 2 KB, so a wave of this many takes at most 1/16 of the heap. */
+    private static final long HEAP_WAVE_PAIR_COUNT =
+            Math.max(Runtime.getRuntime().maxMemory() / (32 << 10), 1 << 12);
 
     private record Change(Query query, int owner, double value) {}
 
@@ -105,6 +105,10 @@ final class StoredAnswers {
 
     int getKeptTruckCount() {
         return keptProducts.getTruckCount();
+    }
+
+    ProductTable getKeptProducts() {
+        return keptProducts;
     }
 
     /** See {@link WatchTable#markReached}. Calls with different {@code pairs} may be concurrent. */
@@ -259,8 +263,9 @@ final class StoredAnswers {
 
     /** Returns the rank of the first owner after the wave that begins with the rank {@code first}. */
     private int findWaveEnd(int[] starts, int first) {
+        long maxPairCount = Math.min(limits.sizes().maxWavePairCount(), HEAP_WAVE_PAIR_COUNT);
         int end = first;
-        for (long pairCount = 0; end < starts.length - 1 && pairCount < MAX_WAVE_PAIR_COUNT; end++) {
+        for (long pairCount = 0; end < starts.length - 1 && pairCount < maxPairCount; end++) {
             for (int position = starts[end]; position < starts[end + 1]; position++) {
                 pairCount += dirty.getEndQuery(position) - dirty.getFirstQuery(position);
             }

@@ -11,9 +11,6 @@ final class Watch {
     /** The squared chord of no disc. */
     static final long NONE = -1;
 
-    /** Bounds the memory of a watch. With more unlisted rivals, the next proof searches the index. */
-    static final int MAX_RIVAL_COUNT = 512;
-
     private static final int FIXED_BYTES = 100;
 
     final Query query;
@@ -35,22 +32,26 @@ final class Watch {
     /** The index among the watches of its part. */
     int listIndex;
 
-    Watch(Query query, long squaredChord, long completeSquaredChord, int[] rivals) {
+    /** With this many {@link #rivals}, some may be missing. */
+    private final int maxRivalCount;
+
+    Watch(Query query, long squaredChord, long completeSquaredChord, int[] rivals, int maxRivalCount) {
         this.query = query;
         this.squaredChord = squaredChord;
         this.completeSquaredChord = completeSquaredChord;
         this.rivals = rivals;
+        this.maxRivalCount = maxRivalCount;
         byteCount = FIXED_BYTES + Integer.BYTES * rivals.length;
         pickup = query.parameters.pickup();
     }
 
     /** Returns whether the list and {@link #rivals} have every rival that dominates within {@code liveSquaredChord}. */
     boolean hasAllRivals(long liveSquaredChord) {
-        return liveSquaredChord <= completeSquaredChord && rivals.length < MAX_RIVAL_COUNT;
+        return liveSquaredChord <= completeSquaredChord && rivals.length < maxRivalCount;
     }
 
     synchronized void addRival(int part) {
-        if (rivals.length < MAX_RIVAL_COUNT) {
+        if (rivals.length < maxRivalCount) {
             rivals = Arrays.copyOf(rivals, rivals.length + 1);
             rivals[rivals.length - 1] = part;
         }

@@ -12,18 +12,18 @@ import java.util.Arrays;
 final class WorkMeter {
     private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
 
-    /** All counts are halved after this many batches. */
-    private static final int HALF_LIFE_BATCH_COUNT = 64;
-
     private static final int MAX_ADDITION = 1 << 24;
 
     private final int maxWork;
+    private final int halfLifeBatchCount;
     private int[] workBySlot = {};
     private boolean hasCostlyTrucks;
     private int batchCount;
 
-    WorkMeter(int maxWork) {
+    /** All counts are halved after each {@code halfLifeBatchCount} batches. */
+    WorkMeter(int maxWork, int halfLifeBatchCount) {
         this.maxWork = maxWork;
+        this.halfLifeBatchCount = halfLifeBatchCount;
     }
 
     /** The work of a group is not counted: one evaluation serves all its trucks. */
@@ -38,7 +38,7 @@ final class WorkMeter {
 
     /** The same for work that recurs about once in a batch, and is ignored if it could never add up to the limit. */
     void addBatchWork(int owner, int work) {
-        if (work >= maxWork / (4 * HALF_LIFE_BATCH_COUNT)) {
+        if (work >= maxWork / (4 * halfLifeBatchCount)) {
             addWork(owner, work);
         }
     }
@@ -60,7 +60,7 @@ final class WorkMeter {
             }
         }
         hasCostlyTrucks = slots.size() == maxCount;
-        if (++batchCount % HALF_LIFE_BATCH_COUNT == 0) {
+        if (++batchCount % halfLifeBatchCount == 0) {
             for (int slot = 0; slot < workBySlot.length; slot++) {
                 workBySlot[slot] >>= 1;
             }

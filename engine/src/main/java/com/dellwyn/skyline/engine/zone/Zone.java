@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.certificate.SizeLimits;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.geometry.Area;
@@ -257,7 +258,7 @@ public final class Zone {
                 }
             };
             evaluator = isNearby
-                    ? new FrontierEvaluator(trucks, parallelism, evaluatorBudget)
+                    ? new FrontierEvaluator(trucks, parallelism, SizeLimits.DEFAULT, evaluatorBudget)
                     : new ZoneEvaluator(tile, parallelism, WorkLimits.DEFAULT, trucks, evaluatorBudget);
         }
         return evaluator;

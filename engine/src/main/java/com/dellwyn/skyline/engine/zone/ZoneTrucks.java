@@ -49,6 +49,10 @@ final class ZoneTrucks {
     }
 
     void put(int slot, byte @Nullable [] truck) {
+        // Each changed slot must be below the store's slot limit.
+        if (truck == null && !current.contains(slot)) {
+            return;
+        }
         if (!isChanged.get(slot)) {
             isChanged.set(slot);
             changedSlots.add(slot);

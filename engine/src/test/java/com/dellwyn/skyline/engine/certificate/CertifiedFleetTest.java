@@ -36,7 +36,22 @@ final class CertifiedFleetTest {
         chart = Chart.centreOn(tile);
         Area area = new Area(tile);
         fleet = new CertifiedFleet(
-                new Scope(area, new WorkLimits(TRUCK_COUNT, TRUCK_COUNT, 1, 0, 0, 0, 0, 0, 0, 0, 0, Integer.MAX_VALUE)),
+                new Scope(
+                        area,
+                        new WorkLimits(
+                                TRUCK_COUNT,
+                                TRUCK_COUNT,
+                                1,
+                                0,
+                                0,
+                                0,
+                                0,
+                                0,
+                                0,
+                                0,
+                                0,
+                                Integer.MAX_VALUE,
+                                SizeLimits.DEFAULT)),
                 Parallelism.NONE);
         for (int round = 0; round < 6; round++) {
             for (int slot = 0; slot < TRUCK_COUNT; slot += round == 0 ? 1 : random.nextInt(1, 30)) {

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.zone;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.engine.certificate.SizeLimits;
 import com.dellwyn.skyline.engine.model.Criteria;
 import java.util.BitSet;
 import java.util.SplittableRandom;
@@ -15,7 +16,7 @@ final class QueryFrontierTest {
     @ValueSource(ints = {2, 12, 500})
     void searchesEqualAScanOfAllRows(int valueCount) {
         SplittableRandom random = new SplittableRandom(valueCount);
-        QueryFrontier frontier = new QueryFrontier();
+        QueryFrontier frontier = new QueryFrontier(SizeLimits.DEFAULT.minIndexedFrontierSize());
         for (int step = 0; step < 4_000; step++) {
             long criteria =
                     Criteria.pack(random.nextInt(valueCount), random.nextInt(valueCount), random.nextInt(valueCount));
