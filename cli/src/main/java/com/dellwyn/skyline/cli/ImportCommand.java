@@ -91,6 +91,11 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--ignore-columns", paramLabel = "NAME", split = ",", description = "Columns to skip.")
     List<String> ignoredColumns = List.of();
 
+    @Option(
+            names = "--no-old-export",
+            description = "Apply late rows that have the exact form of an export of version 0.1.0 or 0.2.0.")
+    boolean isNoOldExport;
+
     @Option(names = "--json", description = "Print the summary as JSON.")
     boolean json;
 
@@ -113,7 +118,7 @@ final class ImportCommand implements Callable<Integer> {
                 summary = restoreBackup(input, client, progress);
             } else {
                 try (UpdateWriter writer = client.openWriter()) {
-                    summary = new Importer(writer, progress).importFile(reader, input);
+                    summary = new Importer(writer, progress, !isNoOldExport).importFile(reader, input);
                 }
             }
         } catch (OutOfMemoryError e) {

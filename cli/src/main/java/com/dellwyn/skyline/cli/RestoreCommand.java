@@ -39,7 +39,7 @@ final class RestoreCommand extends ClientCommand {
                         .formatted(
                                 result.changedRowCount(),
                                 result.rowCount() - result.changedRowCount() - result.refusedRowCount())
-                : "%,d rows restored".formatted(result.rowCount());
+                : "%,d rows restored".formatted(result.rowCount() - result.refusedRowCount());
         out.printf("%s in %.1f s.%n", counts, (System.nanoTime() - startNanos) / 1e9);
         if (result.refusedRowCount() > 0) {
             out.flush();

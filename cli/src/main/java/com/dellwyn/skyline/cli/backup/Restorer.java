@@ -67,7 +67,7 @@ public final class Restorer {
                         .takeWhile(page -> !page.isFinished())
                         .forEachOrdered(page -> countPage(page, summary));
                 var _ = cluster.apply(request.toBuilder()
-                        .setFinish(RestoreRequest.Finish.getDefaultInstance())
+                        .setFinish(RestoreRequest.Finish.newBuilder().setRefusedRowCount(refusedRowCount))
                         .build());
             } catch (StatusRuntimeException e) {
                 throw e.getStatus()

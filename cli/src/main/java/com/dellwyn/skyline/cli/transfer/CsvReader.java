@@ -42,7 +42,8 @@ final class CsvReader {
             CsvRowParser parser,
             SplitValueDetector splitValues,
             QualifierDetector qualifiers,
-            TruncationDetector truncation) {}
+            TruncationDetector truncation,
+            boolean isPossibleExport) {}
 
     CsvReader(CsvHeader header, ImportOptions options, RowParser rowParser, UpdateSink sink) {
         this.options = options;
@@ -84,7 +85,8 @@ final class CsvReader {
                 parser,
                 new SplitValueDetector(header, parser),
                 new QualifierDetector(header, options),
-                new TruncationDetector(header));
+                new TruncationDetector(header),
+                LegacyExports.matchesCsvHeader(header));
     }
 
     private void readRow(List<String> cells, long lineNumber, boolean hasLineEnding) {
@@ -130,6 +132,7 @@ final class CsvReader {
             }
             section.qualifiers.checkRow(cells);
             group.addRow(row.values());
+            group.isPossibleExport &= section.isPossibleExport && LegacyExports.matchesCsvRow(section.header, cells);
             section.truncation.addCompleteRow(cells);
         } catch (BadValueException e) {
             group.rejected = true;
@@ -205,7 +208,11 @@ final class CsvReader {
             if (group.rejected || rejectedTruckIds.contains(group.key.truckId())) {
                 continue;
             }
-            sink.onUpdate(group.lineNumber, group.rowCount, group.toUpdate());
+            if (group.isPossibleExport) {
+                sink.onPossibleExport(group.lineNumber, group.rowCount, group.toUpdate());
+            } else {
+                sink.onUpdate(group.lineNumber, group.rowCount, group.toUpdate());
+            }
         }
     }
 

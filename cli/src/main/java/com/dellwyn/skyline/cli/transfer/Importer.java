@@ -14,11 +14,13 @@ public final class Importer {
 
     private final UpdateWriter writer;
     private final ProgressBar progress;
+    private final boolean mayBeOldExport;
     private final ImportSummary summary = new ImportSummary();
     private volatile @Nullable Error clusterError;
     private long submittedCount;
 
-    public Importer(UpdateWriter writer, ProgressBar progress) {
+    public Importer(UpdateWriter writer, ProgressBar progress, boolean mayBeOldExport) {
+        this.mayBeOldExport = mayBeOldExport;
         this.writer = writer;
         this.progress = progress;
     }
@@ -89,8 +91,9 @@ public final class Importer {
             } else if (isInvalid) {
                 reportError(
                         lineNumber,
-                        error.getMessage() + " (this update of truck "
-                                + BadValueException.quoteValue(update.getTruckId()) + " is skipped)");
+                        (error.getMessage().startsWith("must_be_newest") ? LegacyExports.REFUSAL : error.getMessage())
+                                + " (this update of truck " + BadValueException.quoteValue(update.getTruckId())
+                                + " is skipped)");
             } else if (clusterError == null) {
                 clusterError = error;
             }
@@ -103,6 +106,17 @@ public final class Importer {
             throwClusterError();
             submittedCount++;
             new Submission(lineNumber, rowCount, update).submitUpdate();
+        }
+
+        /** The row has the same effect as an export's and as an update, unless its truck has reached its time. */
+        @Override
+        public void onPossibleExport(long lineNumber, int rowCount, Update update) {
+            onUpdate(
+                    lineNumber,
+                    rowCount,
+                    mayBeOldExport && update.hasObservedAtMs()
+                            ? update.toBuilder().setMustBeNewest(true).build()
+                            : update);
         }
 
         @Override

@@ -54,7 +54,11 @@ final class JsonLinesReader {
             markers.addLine(text);
             rowCount++;
             try (JsonParser parser = JSON.createParser(text)) {
-                sink.onUpdate(lineNumber, 1, parseUpdate(parser));
+                if (LegacyExports.matchesLine(text)) {
+                    sink.onPossibleExport(lineNumber, 1, parseUpdate(parser));
+                } else {
+                    sink.onUpdate(lineNumber, 1, parseUpdate(parser));
+                }
             } catch (BadValueException e) {
                 sink.onError(lineNumber, e.getMessage());
             } catch (JsonProcessingException e) {

@@ -37,6 +37,7 @@ final class RowGroup {
     final long lineNumber;
     int rowCount;
     boolean rejected;
+    boolean isPossibleExport = true;
 
     // NaN stands for an absent value.
     private double pricePerMile = Double.NaN;

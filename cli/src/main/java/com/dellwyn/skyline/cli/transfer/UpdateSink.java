@@ -7,6 +7,11 @@ interface UpdateSink {
     /** Receives an update of {@code rowCount} rows, the first of which is at {@code lineNumber}. */
     void onUpdate(long lineNumber, int rowCount, Update update);
 
+    /** Receives an update whose text {@link LegacyExports} matches. */
+    default void onPossibleExport(long lineNumber, int rowCount, Update update) {
+        onUpdate(lineNumber, rowCount, update);
+    }
+
     void onError(long lineNumber, String message);
 
     /** Reports that the file is an export with a line count, which matches. */

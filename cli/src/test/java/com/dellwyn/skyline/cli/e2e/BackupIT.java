@@ -3,8 +3,10 @@ package com.dellwyn.skyline.cli.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.TruckRow;
+import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.cli.backup.GoldenExports;
 import com.dellwyn.skyline.cli.transfer.OutputFile;
 import com.dellwyn.skyline.client.SkylineClient;
@@ -64,6 +66,37 @@ final class BackupIT {
                     .isNotEmpty()
                     .isEqualTo(cluster.client.querySkyline(query).getTrucksList());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"truck_id\":\"%s\",\"price_per_mile\":2.0,\"rating\":4.0,\"hours_left\":8.0,\"observed_at_ms\":1700000000000,"
+                        + "\"fixes\":[{\"lat\":41.0,\"lon\":-87.0,\"weight\":1.0}]}\n",
+                """
+                truck_id,price_per_mile,rating,hours_left,equipment,observed_at,lat,lon,weight,available,expired
+                %s,2.0,4.0,8.0,,2023-11-14T22:13:20Z,41.0,-87.0,1.0,,
+                """
+            })
+    void oldExportUndoesAnUpdateOnlyIfItIsStatedToBeNone(String template) throws IOException {
+        String truckId = cluster.createIdPrefix();
+        Path file = Files.writeString(directory.resolve("old"), template.formatted(truckId));
+        Update.Builder update = Update.newBuilder().setTruckId(truckId).setObservedAtMs(1_700_000_000_000L);
+        cluster.client.applyUpdates(List.of(
+                update.clone().addFixes(Fix.newBuilder().setLat(41).setLon(-87)).build(),
+                update.setPricePerMile(9)
+                        .setRating(4)
+                        .setHoursLeft(8)
+                        .setObservedAtMs(1_699_999_940_000L)
+                        .build()));
+
+        assertFails(cluster.startCommand("import", file), 1, "may undo later updates");
+        assertThat(cluster.client.getTruck(truckId).orElseThrow().getTruck().getPricePerMile())
+                .isEqualTo(9);
+
+        cluster.startCommand("import --no-old-export", file).awaitSuccess();
+        assertThat(cluster.client.getTruck(truckId).orElseThrow().getTruck().getPricePerMile())
+                .isEqualTo(2);
     }
 
     /** The positions of the recordings are years old, so they expire on arrival. */

@@ -99,6 +99,11 @@ public interface ClusterView {
         return 0;
     }
 
+    /** Returns whether {@code skyline recover} has ever run on this cluster. */
+    default boolean isRecovered() {
+        return false;
+    }
+
     /** Returns the lane of {@code nodeId}, from 0 to 2. */
     default int getLane(int nodeId) {
         return 0;

@@ -301,6 +301,11 @@ public final class StateView implements ClusterView {
     }
 
     @Override
+    public boolean isRecovered() {
+        return state.hasGeneration();
+    }
+
+    @Override
     public int getLane(int nodeId) {
         return findMember(nodeId).map(Member::getLane).orElse(0);
     }

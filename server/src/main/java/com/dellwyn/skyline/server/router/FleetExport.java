@@ -3,9 +3,7 @@ package com.dellwyn.skyline.server.router;
 import com.dellwyn.skyline.server.proto.partition.ExportRows;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.Tasks;
-import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
@@ -14,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /** A gateway's side of one export or backup: it pages through the rows of a {@link FleetCut}, which it owns. */
 final class FleetExport<P> implements Fleet.Export<P> {
     interface PageBuilder<P> {
-        P buildPage(int partition, List<byte[]> rows);
+        P buildPage(int partition, ExportRows rows);
     }
 
     /** The pages that are read and converted while the client receives an earlier one. */
@@ -66,11 +64,7 @@ final class FleetExport<P> implements Fleet.Export<P> {
             ExportRows rows = cut.readRows(partition, firstSlot);
             return new PartitionPage<>(
                     partition,
-                    builder.buildPage(
-                            partition,
-                            rows.getRowsList().stream()
-                                    .map(ByteString::toByteArray)
-                                    .toList()),
+                    builder.buildPage(partition, rows),
                     rows.hasNextSlot() ? OptionalInt.of(rows.getNextSlot()) : OptionalInt.empty());
         }));
     }

@@ -21,6 +21,7 @@ import com.dellwyn.skyline.server.proto.partition.StepRequest;
 import com.dellwyn.skyline.server.proto.partition.StepResponse;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.Tasks;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -33,7 +34,8 @@ import java.util.stream.IntStream;
  * A gateway's side of one request of a restore. The partitions hold all state, so any gateway can continue or repeat it.
  * Every method blocks. See docs/dev/backup.md.
  *
- * <p>Invariants: no row is loaded before all partitions are locked, and none finishes before the count has matched.
+ * <p>Invariants: no row is loaded before all partitions are locked, and none finishes before the count has matched. A
+ * recovery can take any partition back to an earlier step, so in a recovered cluster no partition's state proves another's.
  */
 final class FleetRestore {
     private static final int MAX_ID_LENGTH = 128;
@@ -49,6 +51,8 @@ final class FleetRestore {
     private final UpdateRouter router;
     private final int partitionCount;
     private final boolean isGrowing;
+    private final boolean isRecovered;
+    private final int activeVersion;
     private final RestoreRequest request;
     private final BackupSummary summary;
 
@@ -60,6 +64,8 @@ final class FleetRestore {
         this.router = router;
         partitionCount = view.getPartitionCount();
         isGrowing = view.isGrowing();
+        isRecovered = view.isRecovered();
+        activeVersion = view.getActiveVersion();
         this.request = request;
     }
 
@@ -95,15 +101,33 @@ final class FleetRestore {
             commitSteps(RestoreStep.Kind.PREPARE, cut);
             return false;
         }
-        if (isCountConfirmed(cut) && cut.hasLockedPartition()) {
+        if (needsResumption(cut)) {
+            requireVersion8("a recovery has interrupted this restore");
+            commitSteps(RestoreStep.Kind.RESUME, cut);
+        } else if (isCountConfirmed(cut) && cut.hasLockedPartition()) {
             finishRestore(cut);
             return true;
-        }
-        if (!areAllLocked(cut)) {
+        } else if (!areAllLocked(cut)) {
             lockPartitions(cut);
         }
         Tasks.sleepFor(runtime, PROBE_VALIDITY);
         return false;
+    }
+
+    /** Returns whether rows may be missing from {@code cut}, although not all partitions would take them as they are. */
+    private boolean needsResumption(ExportCut cut) {
+        return isRecovered
+                && cut.hasLockedPartition()
+                && (anyState(cut, RestoreGate::isResumed)
+                        || (!areAllLocked(cut) && (countRows(cut) > 0 || anyState(cut, this::hasFinished))));
+    }
+
+    private void requireVersion8(String cause) {
+        if (activeVersion < VersionRange.VERSION_8) {
+            throw createRefusal(
+                    "%s, which needs cluster version %d; run 'skyline upgrade finalize', and repeat the restore"
+                            .formatted(cause, VersionRange.VERSION_8));
+        }
     }
 
     private void lockPartitions(ExportCut cut) {
@@ -177,6 +201,9 @@ final class FleetRestore {
     }
 
     private FieldUpdate convertRow(TruckRow row) {
+        if (row.getEndedHoldsCount() > 0) {
+            requireVersion8("a row has ended_holds");
+        }
         FieldUpdate.Builder update = UpdateValidator.validateRow(row).toBuilder();
         RestoredRow.Builder restored =
                 update.getRestoredBuilder().setRestoreId(request.getOnlyMissing() ? "" : request.getRestoreId());
@@ -191,6 +218,9 @@ final class FleetRestore {
 
     /** A partition that has finished takes updates, so the count is not compared again. */
     private void finishRestore(ExportCut cut) {
+        if (isRecovered && cut.hasLockedPartition() && !areAllLocked(cut)) {
+            throw createRefusal("only some partitions are locked, and a recovery may have lost rows");
+        }
         if (!isCountConfirmed(cut)) {
             if (anyState(cut, state -> !hasSameId(state))) {
                 throw createRefusal("this restore has not begun in every partition");
@@ -198,7 +228,10 @@ final class FleetRestore {
             if (!areAllLocked(cut)) {
                 throw Tasks.createUnavailable("another attempt of this restore is beginning or finishing");
             }
-            if (countRows(cut) != summary.getRowCount()) {
+            // Writers may have added rows while a resumed partition was open.
+            if (anyState(cut, RestoreGate::isResumed)
+                    ? countRows(cut) + request.getFinish().getRefusedRowCount() < summary.getRowCount()
+                    : countRows(cut) != summary.getRowCount()) {
                 throw createRefusal("the cluster has %d rows, but the backup has %d"
                         .formatted(countRows(cut), summary.getRowCount()));
             }
@@ -226,6 +259,8 @@ final class FleetRestore {
                     // The cluster that a restore only fills has its own history, and the bound would refuse these rows.
                     if (summary.hasForgottenTimeMs() && !request.getOnlyMissing()) {
                         step.setForgottenTimeMs(summary.getForgottenTimeMs());
+                    } else if (kind == RestoreStep.Kind.RESUME) {
+                        step.setForgottenTimeMs(Rows.NEVER_MS);
                     }
                     StepRequest message = StepRequest.newBuilder()
                             .setPartition(partition)
@@ -248,7 +283,10 @@ final class FleetRestore {
     }
 
     private boolean isCountConfirmed(ExportCut cut) {
-        RestoreState state = cut.getCaptures().getFirst().getRestore();
+        return hasFinished(cut.getCaptures().getFirst().getRestore());
+    }
+
+    private boolean hasFinished(RestoreState state) {
         return hasSameId(state) && state.getFinished();
     }
 

@@ -116,6 +116,12 @@ final class PendingRequest {
                                 batch.getHoldRefusalsOrThrow(outcomeIndex), truckIds[index], update.getHold()));
             case OTHER_CARRIER -> setError(index, CarrierUpdates.describeRefusal(update));
             case BACKUP_TOO_OLD -> setError(index, RestoreGate.ROW_TOO_OLD);
+            case NOT_NEWEST ->
+                setError(
+                        index,
+                        Status.INVALID_ARGUMENT.withDescription(
+                                "must_be_newest is true, but the update would change a truck that has a value from %d or later"
+                                        .formatted(update.getTimeMs())));
             case NO_MEMORY -> setError(index, NO_MEMORY);
             case FORGOTTEN -> setError(index, FORGOTTEN);
             case SEND_TIME_REFUSED ->

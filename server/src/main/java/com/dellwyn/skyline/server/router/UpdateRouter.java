@@ -355,6 +355,7 @@ public final class UpdateRouter implements AutoCloseable {
                     || outcome == Outcome.FORGOTTEN
                     || outcome == Outcome.HOLD_REFUSED
                     || outcome == Outcome.BACKUP_TOO_OLD
+                    || outcome == Outcome.NOT_NEWEST
                     || outcome == Outcome.OTHER_CARRIER
                     || outcome == Outcome.TIME_AHEAD
                     || outcome == Outcome.CLOCK_UNCONFIRMED

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.router;
 
+import com.dellwyn.skyline.api.EndedHold;
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.TruckHold;
 import com.dellwyn.skyline.api.TruckRow;
@@ -17,6 +18,7 @@ import com.dellwyn.skyline.server.partition.state.RowExtensions;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.partition.state.UpdateRules;
+import com.dellwyn.skyline.server.proto.partition.EndedHoldIds;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.RestoredRow;
 import com.dellwyn.skyline.server.proto.partition.UpdateId;
@@ -31,6 +33,7 @@ import io.grpc.StatusRuntimeException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 
@@ -112,11 +115,15 @@ public final class UpdateValidator {
         if (update.hasFirstSentAtMs() && !update.hasUpdateNumber()) {
             throw Statuses.createInvalidArgument("update_number is missing, but first_sent_at_ms requires it");
         }
+        if (update.getMustBeNewest() && !update.hasObservedAtMs()) {
+            throw Statuses.createInvalidArgument("observed_at_ms is missing, but must_be_newest requires it");
+        }
         if (update.getExpired() && update.getFixesCount() == 0) {
             throw Statuses.createInvalidArgument("expired is true, so the update must have the fixes that are expired");
         }
 
-        FieldUpdate.Builder stored = FieldUpdate.newBuilder().setRemove(update.getRemove());
+        FieldUpdate.Builder stored =
+                FieldUpdate.newBuilder().setRemove(update.getRemove()).setMustBeNewest(update.getMustBeNewest());
         if (update.hasObservedAtMs()) {
             // An exported update may have a time in seconds or a fix at 0,0, which early releases accepted.
             stored.setTimeMs(
@@ -187,7 +194,20 @@ public final class UpdateValidator {
                 restored.getHoldBuilder().setTtlMs(validateExportedTime("hold.remaining_ms", hold.getRemainingMs()));
             }
         }
+        row.getEndedHoldsList().forEach(ended -> addEndedHold(ended, restored.getEndedHoldsBuilder()));
         return validateUpdate(update).toBuilder().setRestored(restored).build();
+    }
+
+    private static void addEndedHold(EndedHold ended, EndedHoldIds.Builder ids) {
+        long remainingMs = validateRange("ended_holds.remaining_ms", ended.getRemainingMs(), 0, Rows.MAX_TIME_MS);
+        if (!ended.hasIdHash()) {
+            ids.setOverflowRemainingMs(remainingMs);
+        } else if (ended.getIdHash().length() == 16 && ended.getIdHash().chars().allMatch(HexFormat::isHexDigit)) {
+            ids.addIdHashes(HexFormat.fromHexDigitsToLong(ended.getIdHash())).addRemainingMs(remainingMs);
+        } else {
+            throw Statuses.createInvalidArgument(
+                    "ended_holds.id_hash is \"%s\", but must be 16 hexadecimal digits".formatted(ended.getIdHash()));
+        }
     }
 
     /** Returns the id of {@code update}, which has an {@code update_number}. */

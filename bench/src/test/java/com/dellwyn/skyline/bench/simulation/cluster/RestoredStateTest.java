@@ -69,6 +69,26 @@ final class RestoredStateTest {
         });
     }
 
+    /** The tracker's clock is a minute ahead, so an export with one time per truck dates the old price after the new one. */
+    @Test
+    void updateThatMustBeNewestUndoesNoLaterValue() {
+        runScenario(target -> {
+            long aheadMs = target.getTimeMs() + 60_000;
+            Update.Builder line = createTruck("T").setObservedAtMs(aheadMs).setMustBeNewest(true);
+            target.requireApplied(
+                    createTruck("T").setObservedAtMs(target.getTimeMs() - 1),
+                    createPosition("T").setObservedAtMs(aheadMs),
+                    createUpdate("T").setPricePerMile(9).setObservedAtMs(target.getTimeMs()));
+
+            assertThat(target.applyUpdate(line).getError().getMessage()).contains("must_be_newest");
+            assertThat(target.getTruck("T").getTruck().getPricePerMile()).isEqualTo(9);
+            target.requireApplied(line.setObservedAtMs(aheadMs + 1));
+            assertThat(target.applyUpdate(line).hasError())
+                    .as("a repetition fails")
+                    .isFalse();
+        });
+    }
+
     /** One node is down, and the clock of another is two days behind. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})

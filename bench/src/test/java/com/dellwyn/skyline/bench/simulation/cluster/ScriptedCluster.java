@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
-/** A simulated cluster of three nodes, with the calls of one client. Each call runs the simulation until it ends. */
+/** A simulated cluster, by default of three nodes, with the calls of one client. Each call runs the simulation until it ends. */
 final class ScriptedCluster {
     private static final int PAGE_ROW_COUNT = 20;
 
@@ -34,8 +34,13 @@ final class ScriptedCluster {
     int gatewayId = 1;
 
     ScriptedCluster(Simulation simulation, Consumer<ControlPolicy.Builder> policy) {
+        this(simulation, 3, policy);
+    }
+
+    ScriptedCluster(Simulation simulation, int nodeCount, Consumer<ControlPolicy.Builder> policy) {
         this.simulation = simulation;
-        cluster = new SimulatedCluster(simulation, new ClusterSettings(3, 4, 600, 32, 2, 0, Duration.ofMillis(1)));
+        cluster = new SimulatedCluster(
+                simulation, new ClusterSettings(nodeCount, 4, 600, 32, 2, 0, Duration.ofMillis(1)));
         cluster.editSettings(settings -> policy.accept(settings.getPolicyBuilder()));
         cluster.start();
     }

@@ -10,6 +10,7 @@ import io.grpc.Status;
  * <pre>
  * open --LOCK--> locked --FINISH--> open, and remembers the restore
  *                locked --UNLOCK--> open
+ * open or locked --RESUME--> resumed, which is locked --FINISH--> open
  * </pre>
  *
  * <p>Invariant: while the partition is locked, it stores only rows of that restore.
@@ -32,6 +33,11 @@ public final class RestoreGate {
     /** Thread-safe. */
     public boolean isLocked() {
         return isLocked(state);
+    }
+
+    /** Returns whether the partition may have served updates since the restore began. */
+    public static boolean isResumed(RestoreState state) {
+        return state.hasResumedForgottenTimeMs();
     }
 
     /** {@code restoreId} is empty for an update of a client, and for a row that only adds what is missing. */
@@ -58,15 +64,27 @@ public final class RestoreGate {
                         .build();
                 yield true;
             }
+            case RESUME -> {
+                if ((isLocked() && !isSameRestore) || step.getEmptySequence() < state.getEndSequence()) {
+                    yield false;
+                }
+                state = state.toBuilder()
+                        .setRestoreId(step.getRestoreId())
+                        .setFinished(false)
+                        .setResumedForgottenTimeMs(step.getForgottenTimeMs())
+                        .build();
+                yield true;
+            }
             case UNLOCK -> {
                 RestoreState.Builder next = state.toBuilder().setEndSequence(sequence);
-                state = (isLocked() && isSameRestore ? next.clearRestoreId() : next).build();
+                state = (isLocked() && isSameRestore && !isResumed(state) ? next.clearRestoreId() : next).build();
                 yield true;
             }
             case FINISH -> {
                 if (isLocked() && isSameRestore) {
                     state = state.toBuilder()
                             .setFinished(true)
+                            .clearResumedForgottenTimeMs()
                             .setEndSequence(sequence)
                             .build();
                 }

@@ -9,8 +9,14 @@ import com.dellwyn.skyline.server.partition.state.RowExtensions;
 import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.Capture;
+import com.dellwyn.skyline.server.proto.partition.EndedHoldIds;
+import com.dellwyn.skyline.server.proto.partition.ExportRows;
 import com.dellwyn.skyline.server.proto.partition.StoredHold;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /** Converts the rows of one cut to the pages of the API. Thread-safe. */
@@ -38,12 +44,13 @@ public final class ExportPages {
         summary = builder.build();
     }
 
-    public ExportPage buildExportPage(List<byte[]> rows) {
+    public ExportPage buildExportPage(ExportRows rows) {
         ExportPage.Builder page = ExportPage.newBuilder()
                 .addAllCut(summary.getCutList())
                 .setTotalTruckCount(summary.getTruckCount())
                 .setTotalAbsentTruckCount(summary.getRowCount() - summary.getTruckCount());
-        for (byte[] row : rows) {
+        for (ByteString stored : rows.getRowsList()) {
+            byte[] row = stored.toByteArray();
             if (Rows.isTruck(row)) {
                 page.addTrucks(RowMessages.toUpdate(row));
             } else {
@@ -53,11 +60,30 @@ public final class ExportPages {
         return page.build();
     }
 
-    public BackupPage buildBackupPage(int partition, List<byte[]> rows) {
+    public BackupPage buildBackupPage(int partition, ExportRows rows) {
         long ageMs = captures.get(partition).getAgeMs();
         BackupPage.Builder page = BackupPage.newBuilder().setSummary(summary);
-        rows.forEach(row -> page.addRows(toTruckRow(row, ageMs)));
+        Map<String, EndedHoldIds> endedIdsByTruck = Maps.uniqueIndex(
+                rows.getEndedHoldsList(), ended -> ended.getTruckId().toStringUtf8());
+        for (ByteString stored : rows.getRowsList()) {
+            TruckRow row = toTruckRow(stored.toByteArray(), ageMs);
+            EndedHoldIds ended = endedIdsByTruck.get(row.getUpdate().getTruckId());
+            page.addRows(ended == null ? row : addEndedHolds(row, ended));
+        }
         return page.build();
+    }
+
+    private static TruckRow addEndedHolds(TruckRow row, EndedHoldIds ended) {
+        TruckRow.Builder message = row.toBuilder();
+        for (int index = 0; index < ended.getIdHashesCount(); index++) {
+            message.addEndedHoldsBuilder()
+                    .setIdHash(HexFormat.of().toHexDigits(ended.getIdHashes(index)))
+                    .setRemainingMs(Math.max(0, ended.getRemainingMs(index)));
+        }
+        if (ended.hasOverflowRemainingMs()) {
+            message.addEndedHoldsBuilder().setRemainingMs(ended.getOverflowRemainingMs());
+        }
+        return message.build();
     }
 
     /** {@code ageMs} is the age of the partition that stores {@code row}. */

@@ -7,7 +7,6 @@ import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.google.common.primitives.Longs;
-import java.util.Arrays;
 
 /** Replays the updates of format 4, which merged the lines of an export into a running cluster by their times. */
 final class FormatFour {
@@ -94,12 +93,5 @@ final class FormatFour {
         return update.hasTimes()
                 && Rows.hasFlag(row, LegacyRows.EVICTION_FENCE_FLAG)
                 && Longs.max(UpdateRules.getAllTimesMs(update)) <= LegacyRows.getBackupFenceMs(row);
-    }
-
-    /** {@code next} is the row after {@code update}. */
-    static boolean violatesMustBeNewest(byte[] row, byte[] next, FieldUpdate update) {
-        return update.getMustBeNewest()
-                && Rows.getNewestTimeMs(row) >= update.getTimeMs()
-                && !Arrays.equals(Rows.getAllTimesMs(row), Rows.getAllTimesMs(next));
     }
 }

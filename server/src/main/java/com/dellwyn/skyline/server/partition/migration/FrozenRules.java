@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.partition.state.HashedRemovals;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.RowTable;
 import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
@@ -101,7 +102,7 @@ final class FrozenRules implements FormatRules {
         if (next == null) {
             return new RowChange(row, Outcome.NOT_FOUND);
         }
-        if (FormatFour.violatesMustBeNewest(row, next, update)) {
+        if (UpdateRules.violatesMustBeNewest(row, next, update)) {
             return new RowChange(row, Outcome.NOT_NEWEST);
         }
         if (ExpiredRemovals.isExpiredRemoval(update) && getVersion() > FormatFour.VERSION) {

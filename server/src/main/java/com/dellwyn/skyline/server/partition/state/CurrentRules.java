@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.dellwyn.skyline.server.proto.partition.UpdateId;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.time.Duration;
@@ -87,6 +88,9 @@ public final class CurrentRules implements FormatRules {
     @Override
     public void addToGrant(ByteString id, Grant.Builder grant) {
         hashedRemovals.addToGrant(id, grant);
+        if (state.getFormatVersion() >= VersionRange.VERSION_8) {
+            grant.setMinVersion(state.getMinVersion());
+        }
         if (state.getDirectory().getForgottenTimeMs() != Rows.NEVER_MS) {
             grant.setForgottenTimeMs(state.getDirectory().getForgottenTimeMs());
         }
@@ -96,6 +100,9 @@ public final class CurrentRules implements FormatRules {
     public byte[] createFirstRow(ByteString id, Grant grant) {
         if (grant.hasForgottenTimeMs()) {
             state.getDirectory().raiseForgottenTime(grant.getForgottenTimeMs());
+        }
+        if (state.getFormatVersion() >= VersionRange.VERSION_8) {
+            state.raiseMinVersion(grant.getMinVersion());
         }
         return createGrantedRow(id, grant, state.getAgeMs());
     }
@@ -166,7 +173,10 @@ public final class CurrentRules implements FormatRules {
                     ? new RowChange(row, Outcome.BACKUP_TOO_OLD)
                     : new RowChange(RestoredRows.restoreRow(row, isFirstRow, update, command, state), null);
         }
-        return new RowChange(isRepeated ? row : applyUpdate(row, update), null);
+        byte[] next = isRepeated ? row : applyUpdate(row, update);
+        return UpdateRules.violatesMustBeNewest(row, next, update) && state.getFormatVersion() >= VersionRange.VERSION_8
+                ? new RowChange(row, Outcome.NOT_NEWEST)
+                : new RowChange(next, null);
     }
 
     @Override

@@ -107,6 +107,7 @@ public final class Formats {
         if (restored.hasHold()) {
             checkHold(restored.getHold());
         }
+        EndedHolds.checkIds(restored.getEndedHolds());
         checkRange("position_age_ms", restored.getPositionAgeMs(), 0, Rows.MAX_TIME_MS);
         checkRange("position_age_time_ms", restored.getPositionAgeTimeMs(), 0, Rows.MAX_TIME_MS);
         checkRange("assigned_after_ms", restored.getAssignedAfterMs(), Rows.NEVER_MS, Rows.MAX_TIME_MS);

@@ -2,9 +2,11 @@ package com.dellwyn.skyline.server.partition.state;
 
 import static com.dellwyn.skyline.server.partition.state.Rows.NEVER_MS;
 
+import com.dellwyn.skyline.server.partition.backup.RestoreGate;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.HoldCommand;
+import com.dellwyn.skyline.server.proto.partition.RestoreState;
 import com.dellwyn.skyline.server.proto.partition.RestoredRow;
 import com.dellwyn.skyline.server.proto.partition.StoredHold;
 import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
@@ -23,7 +25,11 @@ final class RestoredRows {
 
     /** Returns whether {@code update} would fill a running cluster with values that a freed row may have removed or replaced. */
     static boolean mayUndoForgottenChange(byte[] row, boolean isFirstRow, FieldUpdate update, PartitionState state) {
-        return update.getRestored().getRestoreId().isEmpty()
+        RestoreState restore = state.getRestoreGate().getState();
+        // The backup's own bound concerns no row of that backup.
+        boolean hasFreedRowsSince = RestoreGate.isResumed(restore)
+                && state.getDirectory().getForgottenTimeMs() > restore.getResumedForgottenTimeMs();
+        return (update.getRestored().getRestoreId().isEmpty() || hasFreedRowsSince)
                 && !update.getRemove()
                 && (isFirstRow || isIncomplete(row))
                 && (UpdateRules.getFieldMask(update) & ~Rows.getFieldMask(row)) != 0
@@ -35,7 +41,8 @@ final class RestoredRows {
     static byte[] restoreRow(
             byte[] row, boolean isFirstRow, FieldUpdate update, Command command, PartitionState state) {
         RestoredRow restored = update.getRestored();
-        boolean onlyMissing = restored.getRestoreId().isEmpty();
+        boolean onlyMissing = restored.getRestoreId().isEmpty()
+                || RestoreGate.isResumed(state.getRestoreGate().getState());
         if (!isFirstRow && !(onlyMissing && isIncomplete(row))) {
             return row;
         }
@@ -62,16 +69,20 @@ final class RestoredRows {
         return restored.hasHold() && !Rows.isHeld(next) ? restoreHold(next, restored, command, state) : next;
     }
 
+    /** Returns a lower bound of the time since the backup. */
+    private static long computeMinElapsedMs(RestoredRow restored, Command command) {
+        return restored.hasPositionAgeTimeMs()
+                ? Math.max(0, command.getTimeMs() - restored.getPositionAgeTimeMs() - ClockRules.MAX_CLOCK_ERROR_MS)
+                : 0;
+    }
+
     /** A hold that has ended since the backup expires with the next entry, which records its id. */
     private static byte[] restoreHold(byte[] row, RestoredRow restored, Command command, PartitionState state) {
         HoldCommand hold = restored.getHold();
         StoredHold.Builder stored =
                 StoredHold.newBuilder().setHoldId(hold.getHoldId()).setSubject(hold.getSubject());
         if (hold.hasTtlMs()) {
-            long sinceBackupMs = restored.hasPositionAgeTimeMs()
-                    ? command.getTimeMs() - restored.getPositionAgeTimeMs() - ClockRules.MAX_CLOCK_ERROR_MS
-                    : 0;
-            stored.setEndAgeMs(state.getAgeMs() + hold.getTtlMs() - Math.max(0, sinceBackupMs));
+            stored.setEndAgeMs(state.getAgeMs() + hold.getTtlMs() - computeMinElapsedMs(restored, command));
         }
         byte[] heldRow = RowExtensions.replaceHold(row, stored.build());
         state.getHolds().addDeadline(heldRow);

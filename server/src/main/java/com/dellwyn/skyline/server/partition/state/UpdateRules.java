@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.model.TruckLabels;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.proto.partition.Absence;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -17,6 +18,13 @@ import java.util.List;
  */
 public final class UpdateRules {
     private UpdateRules() {}
+
+    /** {@code next} is the row after {@code update}. */
+    public static boolean violatesMustBeNewest(byte[] row, byte[] next, FieldUpdate update) {
+        return update.getMustBeNewest()
+                && Rows.getNewestTimeMs(row) >= update.getTimeMs()
+                && !Arrays.equals(Rows.getAllTimesMs(row), Rows.getAllTimesMs(next));
+    }
 
     /** Returns the mask of the fields that {@code update} has. */
     public static int getFieldMask(FieldUpdate update) {
