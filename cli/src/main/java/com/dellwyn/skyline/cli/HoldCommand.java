@@ -2,11 +2,15 @@ package com.dellwyn.skyline.cli;
 
 import com.dellwyn.skyline.api.HoldRequest;
 import com.dellwyn.skyline.api.HoldResponse;
+import com.dellwyn.skyline.api.ReleaseRequest;
 import com.dellwyn.skyline.cli.output.Terminal;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -15,14 +19,18 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "hold", description = "Book a truck, which then is in no answer, or extend or confirm its hold.")
 final class HoldCommand extends ClientCommand {
+    private static final Set<Status.Code> REVERSIBLE_REFUSALS =
+            Set.of(Status.Code.ALREADY_EXISTS, Status.Code.NOT_FOUND, Status.Code.FAILED_PRECONDITION);
+
     @Parameters(paramLabel = "TRUCK_ID", description = "The truck to hold.")
     String truckId = "";
 
     @Option(
             names = "--hold-id",
             paramLabel = "ID",
-            description = "The hold to extend or confirm. Default: a new random id.")
-    String holdId = UUID.randomUUID().toString();
+            description = "The hold to extend or confirm. A refusal ends this id. Default: a new random id.")
+    @Nullable
+    String givenHoldId;
 
     @Option(
             names = "--ttl",
@@ -44,6 +52,7 @@ final class HoldCommand extends ClientCommand {
 
     @Override
     void runWithClient(SkylineClient client, PrintWriter out) {
+        String holdId = givenHoldId == null ? UUID.randomUUID().toString() : givenHoldId;
         HoldRequest.Builder request =
                 HoldRequest.newBuilder().setTruckId(truckId).setHoldId(holdId);
         if (ttl != null) {
@@ -52,12 +61,28 @@ final class HoldCommand extends ClientCommand {
         if (maxPricePerMile != null) {
             request.setMaxPricePerMile(maxPricePerMile);
         }
-        HoldResponse response = client.holdTruck(request.build());
+        HoldResponse response = holdTruck(client, request.build());
         out.println(
                 printsJson
                         ? formatJson(response, holdId)
                         : "Truck %s is held with the hold id %s."
                                 .formatted(Terminal.escapeText(truckId), Terminal.escapeText(holdId)));
+    }
+
+    /** An earlier command with the given id may have had an unknown outcome, and its request could still begin the hold. */
+    private HoldResponse holdTruck(SkylineClient client, HoldRequest request) {
+        try {
+            return client.holdTruck(request);
+        } catch (StatusRuntimeException e) {
+            if (givenHoldId != null
+                    && REVERSIBLE_REFUSALS.contains(e.getStatus().getCode())) {
+                client.releaseHold(ReleaseRequest.newBuilder()
+                        .setTruckId(truckId)
+                        .setHoldId(givenHoldId)
+                        .build());
+            }
+            throw e;
+        }
     }
 
     static String formatJson(HoldResponse response, String holdId) {

@@ -126,6 +126,19 @@ final class HoldsIT {
     }
 
     @Test
+    void refusalOfACommandWithAGivenIdEndsThatId() throws IOException {
+        assertThat(cluster.startCommand("hold --hold-id repeated --max-price-per-mile 1", best)
+                        .awaitExit()
+                        .stderr())
+                .contains("max_price_per_mile");
+
+        assertThat(cluster.startCommand("hold --hold-id repeated", best)
+                        .awaitExit()
+                        .stderr())
+                .contains("was released");
+    }
+
+    @Test
     void backupKeepsAHoldAndAnExportShowsOnlyTheFlag() throws IOException {
         String holdId = JsonApi.parseJson(
                         cluster.startCommand("hold --json", best).awaitSuccess())
