@@ -114,7 +114,7 @@ public final class SkylineClient implements AutoCloseable {
 
     /** Opens a connection for standing queries with their current answers. */
     public Watcher openWatcher() {
-        return new Watcher(openStream(MoreExecutors.newSequentialExecutor(Threads::startThread)));
+        return new Watcher(openStream(MoreExecutors.newSequentialExecutor(Threads.LISTENER_EXECUTOR)));
     }
 
     /**

@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.client;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 
 /** Creates the library's short-lived and mostly blocked threads. They are virtual from Java 24, and never keep a JVM alive. */
@@ -9,6 +11,12 @@ final class Threads {
     private static final int MIN_VIRTUAL_VERSION = 24;
 
     private static final ThreadFactory FACTORY = createFactory();
+
+    /** Runs the application's listeners. A virtual thread is not preempted, so one that computes would stop the others. */
+    static final Executor LISTENER_EXECUTOR = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+            .setDaemon(true)
+            .setNameFormat("skyline-listener-%d")
+            .build());
 
     private Threads() {}
 

@@ -64,6 +64,18 @@ final class AnswerListenerTest {
         assertThat(call.takeCommand().getUnsubscribe().getQueryId()).isEqualTo(failingCommand.getQueryId());
     }
 
+    /** A listener that computes on a virtual thread would occupy a carrier of the client's other threads. */
+    @Test
+    void listenerRunsOnAPlatformThread() throws Exception {
+        var thread = new CompletableFuture<Thread>();
+        client.openWatcher().subscribe(QUERY, (_, _) -> thread.complete(Thread.currentThread()));
+        WatchCall call = gateway.takeWatchCall();
+
+        sendAnswer(call, call.takeCommand().getSubscribe(), 1, true, List.of(1L), "+A");
+
+        assertThat(thread.get().isVirtual()).isFalse();
+    }
+
     static Stream<Named<Throwable>> listFailures() {
         return Stream.of(
                 Named.of("checked exception", new IOException("planted failure")),
