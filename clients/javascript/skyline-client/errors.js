@@ -1,4 +1,16 @@
 const UNKNOWN_OUTCOME_CODES = ["UNAVAILABLE", "DEADLINE_EXCEEDED", "INTERNAL", "CANCELLED", "UNKNOWN"];
+const FINAL_CODES = [
+  "INVALID_ARGUMENT",
+  "OUT_OF_RANGE",
+  "FAILED_PRECONDITION",
+  "UNAUTHENTICATED",
+  "PERMISSION_DENIED",
+  "NOT_FOUND",
+  "UNIMPLEMENTED",
+  "ALREADY_EXISTS",
+  "ABORTED",
+  "DATA_LOSS",
+];
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
 
@@ -27,6 +39,11 @@ export function isOutcomeUnknown(code) {
 /** @param {string} code */
 export function isRetryable(code) {
   return isOutcomeUnknown(code) || code === "RESOURCE_EXHAUSTED";
+}
+
+/** @param {string} code */
+export function isGatewayCode(code) {
+  return isRetryable(code) || FINAL_CODES.includes(code);
 }
 
 /**

@@ -1,4 +1,4 @@
-import { SkylineError, computeBackoffMs, isOutcomeUnknown, isRetryable } from "./errors.js";
+import { SkylineError, computeBackoffMs, isGatewayCode, isOutcomeUnknown, isRetryable } from "./errors.js";
 import { encodeMessage } from "./json.js";
 import { SUSPICION_DELAY_MS, SlownessCheck } from "./slowness.js";
 import { TokenSource } from "./token-source.js";
@@ -313,12 +313,16 @@ export function createClosedError() {
 function parseError(response, text) {
   try {
     const { code, message } = JSON.parse(text).error;
-    return new SkylineError(code ?? "UNKNOWN", message ?? text);
+    // A proxy's error can have the same form, with a code of its own.
+    if (isGatewayCode(code)) {
+      return new SkylineError(code, message ?? text);
+    }
   } catch {
-    const title = /<title>(.{1,200}?)<\/title>/.exec(text)?.[1];
-    return new SkylineError(
-      CODES_BY_PROXY_STATUS.get(response.status) ?? "UNKNOWN",
-      `${response.url} failed with HTTP status ${response.status}${title ? ` from a proxy: ${title}` : ""}`,
-    );
+    // The body is not a gateway's.
   }
+  const title = /<title>(.{1,200}?)<\/title>/.exec(text)?.[1];
+  return new SkylineError(
+    CODES_BY_PROXY_STATUS.get(response.status) ?? "UNKNOWN",
+    `${response.url} failed with HTTP status ${response.status}${title ? ` from a proxy: ${title}` : ""}`,
+  );
 }

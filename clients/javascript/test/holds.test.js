@@ -56,3 +56,15 @@ test("a refusal of a call that repeats one with an unknown outcome ends the id",
 
   await assert.rejects(client.holdTruck(hold), { message: /was released/ });
 });
+
+test("a proxy's own error code is no refusal", async (context) => {
+  await client.submitUpdate(createTruck("js-proxy-code", "a"));
+  const failingFetch = context.mock.method(globalThis, "fetch", async () => {
+    failingFetch.mock.restore();
+    return Response.json({ error: { code: 504, message: "upstream timed out" } }, { status: 504 });
+  });
+
+  const response = await client.holdTruck({ truck_id: "js-proxy-code/a", hold_id: createHoldId() });
+
+  assert.equal(response.truck_id, "js-proxy-code/a");
+});

@@ -10,7 +10,14 @@ from typing import Any
 
 import aiohttp
 
-from ._errors import RETRYABLE_CODES, UNKNOWN_OUTCOME_CODES, SkylineError, compute_backoff_seconds, create_closed_error
+from ._errors import (
+    GATEWAY_CODES,
+    RETRYABLE_CODES,
+    UNKNOWN_OUTCOME_CODES,
+    SkylineError,
+    compute_backoff_seconds,
+    create_closed_error,
+)
 from ._slowness import SUSPICION_DELAY_SECONDS, SlownessCheck, find_first_suitable
 from ._token_source import TokenSource
 
@@ -43,14 +50,14 @@ def _create_headers(token: str | None) -> dict[str, str]:
 
 
 def _parse_error(url: str, status: int, content: bytes) -> SkylineError:
-    try:
+    with contextlib.suppress(ValueError, KeyError, TypeError):
         error = json.loads(content)["error"]
-        return SkylineError(error["code"], error["message"])
-    except (ValueError, KeyError, TypeError):
-        title = re.search(rb"<title>(.{1,200}?)</title>", content)
-        cause = f" from a proxy: {title[1].decode(errors='replace')}" if title else ""
-        code = _CODES_BY_PROXY_STATUS.get(status, "UNKNOWN")
-        return SkylineError(code, f"{url} failed with HTTP status {status}{cause}")
+        # A proxy's error can have the same form, with a code of its own.
+        if error["code"] in GATEWAY_CODES:
+            return SkylineError(error["code"], error["message"])
+    title = re.search(rb"<title>(.{1,200}?)</title>", content)
+    cause = f" from a proxy: {title[1].decode(errors='replace')}" if title else ""
+    return SkylineError(_CODES_BY_PROXY_STATUS.get(status, "UNKNOWN"), f"{url} failed with HTTP status {status}{cause}")
 
 
 class Gateways:

@@ -1,7 +1,8 @@
 """The order of a window, and the fields that a move removes with it."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from typing import Any
 
 from .messages import Member, Query
 
@@ -35,7 +36,9 @@ def _compute_key(member: Member, query: Query) -> float:
         case "hours_left":
             return -truck["hours_left"]
         case "score":
-            weights = query.get("score_weights") or {}
+            # As in the API, None means absent, and a number may be a string.
+            given: Mapping[str, Any] = query.get("score_weights") or {}
+            weights = {name: float(value or 0) for name, value in given.items()}
             score = (
                 weights.get("price_per_mile", 0) * truck["price_per_mile"]
                 + weights.get("distance_miles", 0) * member["expected_distance_miles"]

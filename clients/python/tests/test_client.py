@@ -161,6 +161,17 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         query.move({"limit": None})
         await query.wait_for_answer(lambda _: len(query.members) == 4)
 
+    async def test_score_weight_may_be_none_or_a_string(self) -> None:
+        await self.client.apply_updates(
+            create_truck("py-weights", str(level), price_per_mile=level, hours_left=level) for level in (1, 2)
+        )
+        weights = {"price_per_mile": None, "hours_left": "1"}
+
+        query = self.client.subscribe(create_query("py-weights", order_by="score", score_weights=weights, limit=2))
+
+        await anext(query.follow_changes())
+        self.assertEqual((query.error, list(query.members)), (None, ["py-weights/2", "py-weights/1"]))
+
     async def test_follow_changes_yields_a_move_that_only_reorders_a_window(self) -> None:
         await self.client.apply_updates(
             create_truck("py-reorder", str(level), price_per_mile=level, hours_left=level) for level in (1, 2)

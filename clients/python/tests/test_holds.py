@@ -4,6 +4,8 @@ import asyncio
 import unittest
 from unittest import mock
 
+from aiohttp import web
+from aiohttp.test_utils import TestServer
 from skyline_client import SkylineError
 from support import NODES, Proxy, create_client, create_query, create_truck
 
@@ -67,3 +69,19 @@ class HoldTest(unittest.IsolatedAsyncioTestCase):
 
             with self.assertRaisesRegex(SkylineError, "was released"):
                 await self.client.hold_truck("py-repeated-hold/a", hold_id)
+
+    async def test_own_error_code_of_a_proxy_is_no_refusal(self) -> None:
+        responses = [
+            web.json_response({"truck_id": "a"}),
+            web.json_response({"error": {"code": 504, "message": "upstream timed out"}}, status=504),
+        ]
+
+        async def send_response(_: web.Request) -> web.Response:
+            return responses.pop()
+
+        application = web.Application()
+        application.router.add_post("/v1/holds", send_response)
+        async with TestServer(application) as proxy, create_client(
+            [str(proxy.make_url(""))], attempt_timeout_seconds=60
+        ) as client:
+            self.assertEqual(await client.hold_truck("a", "b"), {"truck_id": "a"})
