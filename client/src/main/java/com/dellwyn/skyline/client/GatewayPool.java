@@ -9,12 +9,8 @@ import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.stub.MetadataUtils;
-import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +28,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Selects gateways in rotation, skips those that are silent, slow or cut off or failed recently, and opens channels to them. */
@@ -47,7 +44,7 @@ final class GatewayPool implements AutoCloseable {
 
     private final List<Gateway> gateways;
     private final List<ClientInterceptor> tokenInterceptors = new ArrayList<>();
-    private final @Nullable SslContext sslContext;
+    private final @Nullable TrustedAuthority authority;
     private final long pingTimeoutMs;
     private final Map<Gateway, SharedChannel> sharedChannels = new HashMap<>();
     private final Set<ManagedChannel> pageChannels = ConcurrentHashMap.newKeySet();
@@ -70,7 +67,9 @@ final class GatewayPool implements AutoCloseable {
         } else if (options.tokenProvider != null) {
             tokenInterceptors.add(new TokenInterceptor(options.tokenProvider, options.monotonicClockNanos));
         }
-        sslContext = options.urls.stream().anyMatch(GatewayPool::usesTls) ? createSslContext(options) : null;
+        authority = options.urls.stream().anyMatch(GatewayPool::usesTls)
+                ? new TrustedAuthority(options.caCertificate)
+                : null;
         monitor = Threads.createThread(
                 "skyline-gateway-monitor",
                 new GatewayMonitor(
@@ -135,6 +134,11 @@ final class GatewayPool implements AutoCloseable {
     }
 
     synchronized void recordFailure(Gateway gateway, Status status) {
+        if (status.getCause() instanceof SSLException && authority != null && authority.reloadFile()) {
+            // A channel keeps its context. The calls in progress continue.
+            sharedChannels.values().forEach(shared -> shared.channel.shutdown());
+            sharedChannels.clear();
+        }
         gateway.needsCutOffCheck = true;
         if (status.getCode() == Status.Code.UNAVAILABLE) {
             gateway.startRecovery();
@@ -309,23 +313,12 @@ final class GatewayPool implements AutoCloseable {
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
                 .intercept(tokenInterceptors)
                 .intercept(new ShutdownRaceInterceptor());
-        return usesTls(url) ? builder.sslContext(sslContext) : builder.usePlaintext();
+        return authority != null && usesTls(url)
+                ? builder.sslContext(authority.getSslContext())
+                : builder.usePlaintext();
     }
 
     private static boolean usesTls(URI url) {
         return url.getScheme().equals("https");
-    }
-
-    private static SslContext createSslContext(ClientOptions options) {
-        try {
-            SslContextBuilder builder = GrpcSslContexts.forClient();
-            if (options.caCertificate != null) {
-                builder.trustManager(options.caCertificate.toFile());
-            }
-            return builder.build();
-        } catch (IOException | IllegalArgumentException e) {
-            throw new IllegalArgumentException(
-                    "the CA certificate is " + options.caCertificate + "; expected a readable PEM certificate file", e);
-        }
     }
 }
