@@ -62,6 +62,7 @@ class FakeGateway extends SkylineGrpc.SkylineImplBase implements AutoCloseable {
         this.watchCalls = watchCalls;
         try {
             server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                    .permitKeepAliveTime(1, TimeUnit.SECONDS)
                     .addService(this)
                     .intercept(new ServerInterceptor() {
                         @Override
