@@ -8,6 +8,7 @@ import com.dellwyn.skyline.api.BackupPage;
 import com.dellwyn.skyline.api.BackupSummary;
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.api.NameList;
 import com.dellwyn.skyline.api.RestoreRequest;
 import com.dellwyn.skyline.api.RestoreResponse;
 import com.dellwyn.skyline.api.Truck;
@@ -69,7 +70,10 @@ final class RestorerTest {
                         .setUpdate(row.getUpdate().toBuilder()
                                 .addAllFixes(
                                         Collections.nCopies(31, row.getUpdate().getFixes(0)))
-                                .setCarrierId("c".repeat(30))
+                                .setTags(NameList.newBuilder()
+                                        .addAllNames(IntStream.range(10, 26)
+                                                .mapToObj(tag -> "t".repeat(28) + tag)
+                                                .toList()))
                                 .setEquipment("e".repeat(30)))
                         .build())
                 .toList();

@@ -212,21 +212,24 @@ final class ControlRestoreTest {
     }
 
     @Test
-    void laterNodeExitsIfItReachesTheRestoredNodesOnlyAfterAMinute() {
-        OperatedCluster.runSeeds(6, operator -> {
-            operator.setRoles(List.of(7), Roles.CONTROL);
-            rollBackSeparateRoles(operator, List.of(7), List.of(1));
-            operator.startNodes(ALL_SEED_IDS);
-            operator.waitUntilReady(ALL_SEED_IDS);
-            ALL_SEED_IDS.forEach(id -> operator.cluster.network.blockLink(7, id));
+    void laterNodesExitIfTheyReachTheRestoredNodesOnlyAfterAMinute() {
+        OperatedCluster.runSeeds(3, operator -> {
+            List<Integer> laterIds = rollBackReplacements(operator, 2, FIRST_IDS, true);
+            for (int laterId : laterIds) {
+                FIRST_IDS.forEach(id -> operator.cluster.network.blockLink(laterId, id));
+                FIRST_IDS.forEach(id -> operator.cluster.network.blockLink(id, laterId));
+            }
+            operator.startNodes(FIRST_IDS);
+            operator.runFor(6);
 
-            CompletableFuture<String> exit = operator.cluster.expectExit(7);
-            operator.startNodes(List.of(7));
+            List<CompletableFuture<String>> exits =
+                    laterIds.stream().map(operator.cluster::expectExit).toList();
+            laterIds.forEach(id -> operator.getMachine(id).getProcess().setPaused(false));
             operator.runFor(65);
             operator.cluster.network.healLinks();
             operator.runFor(10);
 
-            assertThat(exit.getNow("")).contains("joined after the copies");
+            assertThat(exits).allMatch(exit -> exit.getNow("").contains("joined after the copies"));
         });
     }
 

@@ -2,6 +2,8 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.AddPartitionsRequest;
+import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.server.cluster.Roles;
@@ -245,6 +247,36 @@ final class RecoverCommandTest {
             operator.startNodes(List.of(4));
             operator.waitUntilReady(List.of(4));
             assertThat(operator.exportFleet(4)).hasSameElementsAs(fleet);
+        });
+    }
+
+    @Test
+    void gatewayRestartsIfTheRecoveryHasLostAddedPartitions() {
+        OperatedCluster.runSeeds(5, operator -> {
+            operator.setRoles(List.of(5), Roles.GATEWAY);
+            operator.cluster.start();
+            operator.storeFleet(5);
+            operator.killNodes(List.of(4));
+            operator.runFor(8);
+            var request = AddPartitionsRequest.newBuilder().setPartitionCount(4).build();
+            assertThat(operator.sendRequest(5, SkylineGrpc.getAddPartitionsMethod(), request))
+                    .isPresent();
+            operator.waitUntil(
+                    "the growth", () -> operator.cluster.getNode(5).views.get().getPartitionCount() == 4);
+            operator.getMachine(5).getProcess().setPaused(true);
+            operator.eraseNodes(NODE_IDS);
+            operator.startNodes(List.of(4));
+            operator.recoverNodes(List.of(4));
+            operator.startNodes(NODE_IDS);
+
+            CompletableFuture<String> exit = operator.cluster.expectExit(5);
+            operator.getMachine(5).getProcess().setPaused(false);
+            operator.runFor(15);
+            assertThat(exit.getNow("")).contains("from 4 to 2 partitions");
+
+            operator.killNodes(List.of(5));
+            operator.startNodes(List.of(5));
+            operator.waitUntil("the acknowledgements", () -> operator.tryStoreFleet(5));
         });
     }
 

@@ -394,7 +394,7 @@ public final class ControlAgent implements AutoCloseable {
             failureLog.warn(response.getRefusal());
             if (state.getClusterId().equals(views.getClusterId())
                     && recovery.mayEnterGeneration(state.getGeneration())) {
-                views.storeRecoveredState(state);
+                recovery.followRecovery(state);
             }
             return;
         }

@@ -154,6 +154,20 @@ final class RecoveryParticipant extends RecoveryGrpc.RecoveryImplBase {
         throw exclusion;
     }
 
+    /**
+     * Stores the {@code state} of a generation that {@link #mayEnterGeneration} accepts. Throws {@link
+     * ClusterMismatchException} afterwards if it lacks partitions of the view, because cuts and routes cannot shrink.
+     */
+    void followRecovery(ClusterState state) {
+        int previousCount = views.get().getState().getPartitionsCount();
+        views.storeRecoveredState(state);
+        if (state.getPartitionsCount() < previousCount) {
+            throw new ClusterMismatchException(
+                    "A recovery has reduced the cluster from %d to %d partitions. Restart this node, with the same data_dir"
+                            .formatted(previousCount, state.getPartitionsCount()));
+        }
+    }
+
     private Optional<Generation> findMissedGeneration() {
         return Optional.ofNullable(signal)
                 .filter(RecoverySignal::hasMissedGeneration)

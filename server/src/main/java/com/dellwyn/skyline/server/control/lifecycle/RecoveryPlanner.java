@@ -14,6 +14,7 @@ import com.dellwyn.skyline.server.proto.RecoveryPlan;
 import com.dellwyn.skyline.server.proto.RecoveryStatus;
 import com.dellwyn.skyline.server.proto.ReplicaLog;
 import com.dellwyn.skyline.server.replication.Incarnations;
+import com.dellwyn.skyline.server.replication.KnownVoters;
 import com.dellwyn.skyline.server.replication.Positions;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.google.common.collect.ArrayListMultimap;
@@ -173,19 +174,29 @@ public final class RecoveryPlanner {
     }
 
     private String describeLoss(int groupId) {
-        return findBestHolder(groupId)
-                .map(best -> {
-                    List<Integer> voterIds = best.log().getVoterNodeIdsList();
-                    long intactCount = holdersByGroup.get(groupId).stream()
-                            .filter(holder -> voterIds.contains(holder.nodeId())
-                                    && !holder.log().getDamaged())
-                            .count();
-                    // Every committed entry is on a majority, and so on any half of the voters.
-                    return 2 * intactCount >= voterIds.size()
-                            ? "nothing is lost, unless a disk is an old copy"
-                            : "a majority is lost, and with it the acknowledged updates that the surviving replica lacks";
-                })
-                .orElse("no replica survives, so ALL their trucks are lost");
+        Optional<ReplicaLog> best = findBestHolder(groupId).map(Holder::log);
+        if (best.isEmpty()) {
+            return "no replica survives, so ALL their trucks are lost";
+        }
+        Set<Integer> intactIds = holdersByGroup.get(groupId).stream()
+                .filter(holder -> !holder.log().getDamaged())
+                .map(Holder::nodeId)
+                .collect(Collectors.toSet());
+        List<Integer> voterIds = best.get().getVoterNodeIdsList();
+        if (!hasHalf(intactIds, voterIds)) {
+            return "a majority is lost, and with it the acknowledged updates that the surviving replica lacks";
+        }
+        boolean mayHavePromotedLearner = voterIds.size() == KnownVoters.PAIR_SIZE
+                && !intactIds.containsAll(voterIds)
+                && !intactIds.containsAll(best.get().getLearnerNodeIdsList());
+        return mayHavePromotedLearner || !hasHalf(intactIds, best.get().getCommittedVoterNodeIdsList())
+                ? "their voters were changing, so the lost nodes may have acknowledged updates that the surviving replica lacks"
+                : "nothing is lost, unless a disk is an old copy";
+    }
+
+    /** Every entry that {@code voterIds} have committed is on a majority, and so on any half of them. */
+    private static boolean hasHalf(Set<Integer> intactIds, List<Integer> voterIds) {
+        return 2 * voterIds.stream().filter(intactIds::contains).count() >= voterIds.size();
     }
 
     private void checkNode(int nodeId, RecoveryStatus status) {

@@ -254,6 +254,11 @@ public final class RaftGroup {
                 .setTerm(getState().term())
                 .setLast(stored.getLastPosition())
                 .addAllVoterNodeIds(voterIds)
+                .addAllCommittedVoterNodeIds(NodeEndpoint.toNodeIds(
+                        getState().committedGroupMembers().getVotingMembers()))
+                .addAllLearnerNodeIds(
+                        RaftModels.toMembers(getState().members(), getState().votingMembers())
+                                .getLearnerNodeIdsList())
                 .setDamaged(stored.damaged || stored.joining)
                 .addAllResponsiveNodeIds(voterIds.stream()
                         .filter(nodeId -> isLeading() && (nodeId == host.nodeId() || isResponsive(nodeId)))
