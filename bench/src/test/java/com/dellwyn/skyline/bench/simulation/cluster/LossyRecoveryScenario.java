@@ -59,6 +59,7 @@ final class LossyRecoveryScenario {
     private final History history;
     private final List<WatchClient> watchers = new ArrayList<>();
     private boolean isLoaded = true;
+    private boolean recoversAfterRollback = true;
 
     LossyRecoveryScenario(Simulation simulation) {
         this.simulation = simulation;
@@ -67,6 +68,12 @@ final class LossyRecoveryScenario {
         clients = new ClientHost(simulation, cluster, TRUCK_COUNT, violations);
         requests = new RequestLoad(clients);
         history = clients.history;
+    }
+
+    /** The operator only starts the nodes after a {@link Loss#PARTIAL_ROLLBACK}. */
+    LossyRecoveryScenario omitRecovery() {
+        recoversAfterRollback = false;
+        return this;
     }
 
     void runPhases(Loss loss) {
@@ -189,7 +196,7 @@ final class LossyRecoveryScenario {
                     .isZero();
             var _ = stopNodes(machines);
         }
-        if (loss == Loss.ROLLBACK) {
+        if (loss == Loss.ROLLBACK || !recoversAfterRollback) {
             machines.forEach(SimulatedMachine::start);
         } else if (loss == Loss.PARTIAL_ROLLBACK) {
             startAndRecover(machines);

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LossyRecoveryTest {
     private static final int SEED_COUNT = 2;
@@ -100,6 +101,20 @@ final class LossyRecoveryTest {
     void clusterKeepsItsPromisesAfterTheLoss(LossyRecoveryScenario.Loss loss) {
         assertThat(SeedRunner.findViolations(
                         SEED_COUNT, SEED_COUNT, simulation -> new LossyRecoveryScenario(simulation).runPhases(loss)))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No partition notices that another depends on entries that its restored disks lack.",
+            withExceptions = AssertionError.class)
+    void copiesOfDifferentTimesAreRepairedWithoutTheOperator() {
+        assertThat(SeedRunner.findViolations(
+                        1,
+                        1,
+                        simulation -> new LossyRecoveryScenario(simulation)
+                                .omitRecovery()
+                                .runPhases(LossyRecoveryScenario.Loss.PARTIAL_ROLLBACK)))
                 .isEmpty();
     }
 
