@@ -251,6 +251,10 @@ final class GatewayPool implements AutoCloseable {
         eventLoops.close();
     }
 
+    synchronized boolean isClosed() {
+        return closed;
+    }
+
     synchronized void requireOpen() {
         if (closed) {
             throw new IllegalStateException("the client is closed");

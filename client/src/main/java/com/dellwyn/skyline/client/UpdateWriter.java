@@ -372,7 +372,8 @@ public final class UpdateWriter implements AutoCloseable {
      */
     private void completeUpdates(ArrayDeque<PendingUpdate> updates, List<UpdateResult> results, long nowNanos) {
         int index = 0;
-        while (!updates.isEmpty() && !updates.element().shouldRetry(results.get(index), nowNanos)) {
+        while (!updates.isEmpty()
+                && (!updates.element().shouldRetry(results.get(index), nowNanos) || gateways.isClosed())) {
             updates.remove().complete(results.get(index++));
         }
         for (PendingUpdate pending : updates) {

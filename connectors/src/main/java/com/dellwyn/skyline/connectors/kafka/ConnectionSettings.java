@@ -49,14 +49,14 @@ final class ConnectionSettings {
                 .define(TOKEN, ConfigDef.Type.PASSWORD, null, Importance.MEDIUM, "The bearer token.");
     }
 
-    static SkylineClient createClient(Map<String, String> properties) {
+    static SkylineClient createClient(Map<String, String> properties, Duration timeout) {
         var config = new AbstractConfig(createDefinition(), properties, false);
         String caFile = config.getString(CA_FILE);
         Password token = config.getPassword(TOKEN);
         return new SkylineClient(new ClientOptions(config.getList(URLS))
                 .setCaCertificate(caFile == null ? null : Path.of(caFile))
                 .setToken(token == null ? null : token.value().strip())
-                .setTimeout(CALL_TIMEOUT));
+                .setTimeout(timeout));
     }
 
     private static void validateUrls(String name, @Nullable Object value) {

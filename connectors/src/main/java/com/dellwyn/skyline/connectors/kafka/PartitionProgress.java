@@ -1,83 +1,42 @@
 package com.dellwyn.skyline.connectors.kafka;
 
-import java.util.ArrayDeque;
-import org.apache.kafka.connect.errors.DataException;
-import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/**
- * Finds the offset of one topic partition that may be committed.
- *
- * <p>Invariant: a task that starts at that offset assigns every unfinished or future record the same time as this one. So the offset
- * is that of a record that raised the {@link RecordClock}'s watermark, and is not after the origin of an open or unfinished record. No idle time releases an offset, because the next record can have any timestamp.
- */
+import com.google.common.hash.Hashing;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/** The records of one topic partition that a task has received, in the order of their offsets. */
 final class PartitionProgress {
-    /** The cluster refuses times that are further ahead. */
-    private static final long MAX_FUTURE_MS = 300_000;
+    /** The {@code source} of the records' positions. Trucks store it, so the hash must not change. */
+    final int source;
 
-    /** A record whose offset cannot be committed yet. */
-    final class Entry {
-        private Segment segment = segments.getLast();
-        private final @Nullable Long timestampMs;
-        private final boolean isInFuture;
+    private final Set<Long> pendingOffsets = new LinkedHashSet<>();
+    private long nextOffset;
 
-        private Entry(@Nullable Long timestampMs, boolean isInFuture) {
-            this.timestampMs = timestampMs;
-            this.isInFuture = isInFuture;
-            segment.referenceCount++;
-        }
-
-        /** Returns the record's {@code observed_at_ms}. Call it before the next record is added. */
-        long assignTimeMs(String truckId) {
-            if (timestampMs == null) {
-                throw new DataException("the record has neither observed_at_ms nor a timestamp");
-            }
-            if (isInFuture) {
-                throw new DataException(
-                        "the record has no observed_at_ms, and its timestamp %d is over %d ms ahead of the worker's clock"
-                                .formatted(timestampMs, MAX_FUTURE_MS));
-            }
-            RecordClock.Assignment assignment = clock.assignTime(truckId, timestampMs, segment);
-            segment.referenceCount--;
-            segment = assignment.origin();
-            segment.referenceCount++;
-            return assignment.timeMs();
-        }
-
-        /** Call it once, when the record is acknowledged or reported as bad. */
-        void markFinished() {
-            segment.referenceCount--;
-        }
+    /** {@code connectorName} distinguishes the topics of two Kafka clusters. */
+    PartitionProgress(String connectorName, TopicPartition partition) {
+        String name = connectorName + "/" + partition.topic() + "/" + partition.partition();
+        source = Hashing.murmur3_32_fixed().hashString(name, UTF_8).asInt();
     }
-
-    private final RecordClock clock = new RecordClock();
-    private final ArrayDeque<Segment> segments = new ArrayDeque<>();
-    private long lastOffset = -1;
 
     boolean hasReceived(long offset) {
-        return offset <= lastOffset;
+        return offset < nextOffset;
     }
 
-    /** Every record can raise the watermark, also if it has its own time or is invalid. {@code nowMs} is a Unix time. */
-    Entry addRecord(long offset, @Nullable Long timestampMs, long nowMs) {
-        lastOffset = offset;
-        boolean isInFuture = timestampMs != null && timestampMs > nowMs + MAX_FUTURE_MS;
-        boolean raisesWatermark = timestampMs != null && !isInFuture && clock.advanceWatermark(timestampMs);
-        if (raisesWatermark || !clock.hasWatermark()) {
-            segments.add(new Segment(offset));
-            removeSettledSegments();
-        }
-        return new Entry(timestampMs, isInFuture);
+    void addRecord(long offset) {
+        pendingOffsets.add(offset);
+        nextOffset = offset + 1;
     }
 
-    /** Returns the first offset that a new task must read again. At least one record must have been added. */
+    /** Call it when the record is acknowledged or reported as bad. */
+    void markFinished(long offset) {
+        pendingOffsets.remove(offset);
+    }
+
+    /** Returns the first offset that a new task must read. At least one record must have been added. */
     long findRestartOffset() {
-        removeSettledSegments();
-        return segments.element().firstOffset;
-    }
-
-    private void removeSettledSegments() {
-        while (segments.size() > 1 && segments.element().referenceCount == 0) {
-            segments.remove();
-        }
+        return pendingOffsets.isEmpty() ? nextOffset : pendingOffsets.iterator().next();
     }
 }

@@ -1,11 +1,13 @@
 package com.dellwyn.skyline.connectors.kafka;
 
 import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.SourcePosition;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.client.UpdateWriter;
 import com.google.common.base.Suppliers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,7 +16,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -23,12 +25,14 @@ import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends records without waiting for their results, and commits an offset only when all records before it are finished. Every
- * update has a time, so retries and repeated deliveries may arrive in any order. Only {@link #results} is shared between threads.
+ * Sends records without waiting for their results, and commits an offset only when all records before it are finished. Each
+ * update has its record's offset as its position, so a repeated delivery changes nothing. Only {@link #results} is shared between
+ * threads.
  */
 @SuppressWarnings("NullAway.Init")
 public final class SkylineSinkTask extends SinkTask {
@@ -39,7 +43,13 @@ public final class SkylineSinkTask extends SinkTask {
 
     private static final long RESULT_POLL_INTERVAL_MS = 100;
 
-    private record Submission(SinkRecord record, Update update, PartitionProgress.Entry entry) {}
+    /** The writer keeps a truck's order as long as it retries, so it must not time out. */
+    private static final Duration WRITER_TIMEOUT = Duration.ofDays(3_650);
+
+    private static final Duration COMMIT_WAIT = Duration.ofSeconds(1);
+    private static final long PROBE_INTERVAL_MS = 1_000;
+
+    private record Submission(SinkRecord record, Update update, PartitionProgress progress) {}
 
     private record Result(Submission submission, UpdateResult result) {}
 
@@ -47,8 +57,15 @@ public final class SkylineSinkTask extends SinkTask {
     private final BlockingQueue<Result> results = new LinkedBlockingQueue<>();
     private SkylineClient client;
     private UpdateWriter writer;
+    private ClusterProbe probe;
+    private String connectorName;
+    private boolean storesPositions;
     private boolean toleratesErrors;
     private boolean usesJsonConverter;
+
+    /** The worker only logs an exception of {@link #preCommit}, so {@link #put} throws it. */
+    private @Nullable ConnectException commitFailure;
+
     private int pendingCount;
     private long nextWarningMs = Long.MIN_VALUE;
 
@@ -62,25 +79,44 @@ public final class SkylineSinkTask extends SinkTask {
         SinkSettings.checkSettings(properties);
         usesJsonConverter = SinkSettings.usesJsonConverter(properties);
         toleratesErrors = "all".equalsIgnoreCase(properties.get("errors.tolerance"));
-        client = ConnectionSettings.createClient(properties);
+        connectorName = String.valueOf(properties.get("name"));
+        client = ConnectionSettings.createClient(properties, WRITER_TIMEOUT);
         writer = client.openWriter();
+        probe = new ClusterProbe(writer);
     }
 
+    /** Returns to the worker in time for it to stay in its consumer group. After a RetriableException it repeats the records. */
     @Override
     public void put(Collection<SinkRecord> records) {
+        if (commitFailure != null) {
+            throw commitFailure;
+        }
         // The worker then calls this method also while the topics are idle.
         context.timeout(RESULT_POLL_INTERVAL_MS);
         handleResults(new ArrayList<>());
-        if (!records.isEmpty()) {
-            awaitCapacity();
+        if (records.isEmpty()) {
+            return;
         }
-        long nowMs = System.currentTimeMillis();
-        records.forEach(record -> submitRecord(record, nowMs));
+        storesPositions = storesPositions || probe.acceptsUpdates();
+        if (!storesPositions) {
+            context.timeout(PROBE_INTERVAL_MS);
+            throw new RetriableException("the cluster is unavailable, or its upgrade to 0.8.0 is not finalized");
+        }
+        if (!awaitResults(MAX_PENDING_COUNT - 1, ConnectionSettings.CALL_TIMEOUT)) {
+            throw new RetriableException(pendingCount + " updates are not acknowledged yet");
+        }
+        records.forEach(this::submitRecord);
     }
 
     /** After a rebalance, {@code consumedOffsets} can be past records that this task has refused or never received. */
     @Override
     public Map<TopicPartition, OffsetAndMetadata> preCommit(Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {
+        // A task that is about to stop then leaves no acknowledged record to its successor.
+        try {
+            var unused = awaitResults(0, COMMIT_WAIT);
+        } catch (ConnectException e) {
+            commitFailure = e;
+        }
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         progressByPartition.forEach(
                 (partition, progress) -> offsets.put(partition, new OffsetAndMetadata(progress.findRestartOffset())));
@@ -96,33 +132,47 @@ public final class SkylineSinkTask extends SinkTask {
     @Override
     public void stop() {
         if (writer != null) {
-            writer.close();
+            // The pending updates then fail at once. Their offsets are not committed.
             client.close();
+            writer.close();
         }
     }
 
-    private void submitRecord(SinkRecord record, long nowMs) {
+    private void submitRecord(SinkRecord record) {
         long offset = record.originalKafkaOffset();
         // The worker can seek back without closing the partition.
         PartitionProgress progress = progressByPartition.compute(
                 new TopicPartition(record.originalTopic(), record.originalKafkaPartition()),
-                (partition, known) -> known == null || known.hasReceived(offset) ? new PartitionProgress() : known);
-        PartitionProgress.Entry entry = progress.addRecord(offset, record.timestamp(), nowMs);
+                (partition, known) -> known == null || known.hasReceived(offset)
+                        ? new PartitionProgress(connectorName, partition)
+                        : known);
+        progress.addRecord(offset);
         Update update;
         try {
-            if (usesJsonConverter && record.value() == null) {
-                NullValues.checkRemoval(record);
-            }
-            update = UpdateDecoder.decodeUpdate(record.key(), record.value());
-            if (!update.hasObservedAtMs()) {
-                long timeMs = entry.assignTimeMs(update.getTruckId());
-                update = update.toBuilder().setObservedAtMs(timeMs).build();
-            }
+            update = convertRecord(record, progress.source);
         } catch (DataException e) {
-            reportBadRecord(record, entry, e);
+            reportBadRecord(record, progress, e);
             return;
         }
-        submitUpdate(new Submission(record, update, entry));
+        submitUpdate(new Submission(record, update, progress));
+    }
+
+    private Update convertRecord(SinkRecord record, int source) {
+        if (usesJsonConverter && record.value() == null) {
+            NullValues.checkRemoval(record);
+        }
+        Update.Builder update = UpdateDecoder.decodeUpdate(record.key(), record.value()).toBuilder();
+        update.setSourcePosition(SourcePosition.newBuilder()
+                .setSource(source)
+                .setPosition(record.originalKafkaOffset())
+                .setOrderedByPosition(!update.hasObservedAtMs()));
+        if (!update.hasObservedAtMs()) {
+            if (record.timestamp() == null) {
+                throw new DataException("the record has neither observed_at_ms nor a timestamp");
+            }
+            update.setObservedAtMs(record.timestamp());
+        }
+        return update.build();
     }
 
     private void submitUpdate(Submission submission) {
@@ -130,61 +180,64 @@ public final class SkylineSinkTask extends SinkTask {
         writer.submit(submission.update, () -> {}, result -> results.add(new Result(submission, result)));
     }
 
-    /** Returns to the worker in time for it to stay in its consumer group. It then delivers the same records again. */
-    private void awaitCapacity() {
-        long deadlineMs = getMonotonicTimeMs() + ConnectionSettings.CALL_TIMEOUT.toMillis();
-        while (pendingCount >= MAX_PENDING_COUNT) {
+    /** Returns whether at most {@code maxPendingCount} updates are pending within {@code timeout}. */
+    private boolean awaitResults(int maxPendingCount, Duration timeout) {
+        long deadlineMs = getMonotonicTimeMs() + timeout.toMillis();
+        while (pendingCount > maxPendingCount) {
             try {
                 long timeoutMs = deadlineMs - getMonotonicTimeMs();
                 Result first = timeoutMs > 0 ? results.poll(timeoutMs, TimeUnit.MILLISECONDS) : null;
                 if (first == null) {
-                    throw new RetriableException(pendingCount + " updates are not acknowledged yet");
+                    warnOfRetry(pendingCount + " updates are not acknowledged yet");
+                    return false;
                 }
                 handleResults(new ArrayList<>(List.of(first)));
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
-                throw new RetriableException(e);
+                return false;
             }
         }
+        return true;
     }
 
     /** Handles {@code batch} and the results that have arrived. */
     private void handleResults(List<Result> batch) {
         results.drainTo(batch);
         pendingCount -= batch.size();
-        var emptyUpdateError = Suppliers.memoize(() ->
-                client.applyUpdates(List.of(Update.getDefaultInstance())).get(0).getError());
+        var acceptsUpdates = Suppliers.memoize(probe::acceptsUpdates);
         for (Result result : batch) {
+            Submission submission = result.submission;
             if (result.result.hasError()) {
-                handleError(result.submission, result.result.getError(), emptyUpdateError::get);
+                handleError(submission, result.result.getError(), acceptsUpdates::get);
             } else {
-                result.submission.entry.markFinished();
+                submission.progress.markFinished(submission.record.originalKafkaOffset());
             }
         }
     }
 
-    private void handleError(Submission submission, Error error, Supplier<Error> emptyUpdateError) {
-        // The same code refuses another carrier's truck, and a token that may not write. Only the second fails an empty
-        // update.
-        Error cause = error.getCode().equals("PERMISSION_DENIED") ? emptyUpdateError.get() : error;
-        switch (cause.getCode()) {
-            case "INVALID_ARGUMENT" ->
-                reportBadRecord(submission.record, submission.entry, new DataException(error.getMessage()));
-            case "PERMISSION_DENIED", "UNAUTHENTICATED" ->
-                throw new ConnectException("the cluster refuses skyline.token: " + cause.getMessage());
-            default -> {
-                long nowMs = getMonotonicTimeMs();
-                if (nowMs >= nextWarningMs) {
-                    nextWarningMs = nowMs + ConnectionSettings.CALL_TIMEOUT.toMillis();
-                    LOGGER.warn("Retrying updates after {}: {}", cause.getCode(), cause.getMessage());
-                }
-                submitUpdate(submission);
-            }
+    /** PERMISSION_DENIED refuses another carrier's truck, and a token that may not write. Only the second fails the probe. */
+    private void handleError(Submission submission, Error error, BooleanSupplier acceptsUpdates) {
+        String code = error.getCode();
+        if (code.equals("INVALID_ARGUMENT") || (code.equals("PERMISSION_DENIED") && acceptsUpdates.getAsBoolean())) {
+            reportBadRecord(submission.record, submission.progress, new DataException(error.getMessage()));
+        } else if (code.equals("UNAUTHENTICATED")) {
+            throw new ConnectException("the cluster refuses skyline.token: " + error.getMessage());
+        } else {
+            warnOfRetry(code + ": " + error.getMessage());
+            submitUpdate(submission);
+        }
+    }
+
+    private void warnOfRetry(String cause) {
+        long nowMs = getMonotonicTimeMs();
+        if (nowMs >= nextWarningMs) {
+            nextWarningMs = nowMs + ConnectionSettings.CALL_TIMEOUT.toMillis();
+            LOGGER.warn("Retrying updates after {}", cause);
         }
     }
 
     /** The worker commits no offset before the dead-letter topic has the reported records. */
-    private void reportBadRecord(SinkRecord record, PartitionProgress.Entry entry, DataException cause) {
+    private void reportBadRecord(SinkRecord record, PartitionProgress progress, DataException cause) {
         String message = "offset %d of %s-%d is not a valid update: %s"
                 .formatted(
                         record.originalKafkaOffset(),
@@ -201,7 +254,7 @@ public final class SkylineSinkTask extends SinkTask {
         } else {
             var unused = reporter.report(record, cause);
         }
-        entry.markFinished();
+        progress.markFinished(record.originalKafkaOffset());
     }
 
     private static long getMonotonicTimeMs() {

@@ -32,7 +32,7 @@ public final class SkylineSourceTask extends SourceTask {
 
     @Override
     public void start(Map<String, String> properties) {
-        client = ConnectionSettings.createClient(properties);
+        client = ConnectionSettings.createClient(properties, ConnectionSettings.CALL_TIMEOUT);
         reader = new FleetReader(
                 client,
                 Objects.requireNonNull(properties.get(SkylineSourceConnector.TOPIC)),

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class FleetReaderTest {
     private static final long RETENTION_SECONDS = 10;
@@ -109,6 +110,21 @@ final class FleetReaderTest {
                 .filteredOn(record -> record.key().equals(changedId))
                 .map(record -> record.headers().lastWithName("skyline.version").value())
                 .containsOnly(2L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the source cannot read which keys its topic has", withExceptions = AssertionError.class)
+    void newExportIntoTheSameTopicRemovesATruckThatTheClusterHasForgotten() throws InterruptedException {
+        List<SourceRecord> records =
+                new ArrayList<>(createReader("trucks", null).readPage());
+        truckCount = 2;
+
+        records.addAll(createReader("trucks", null).readPage());
+
+        assertThat(records)
+                .filteredOn(record -> record.key().equals("T2"))
+                .last()
+                .matches(record -> record.value() == null);
     }
 
     private FleetReader createReader(String topic, Map<String, ?> offset) {

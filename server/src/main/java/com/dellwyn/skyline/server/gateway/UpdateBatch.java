@@ -57,6 +57,7 @@ final class UpdateBatch {
                 update.getFixesList().forEach(UnknownFields::requireNoneAtTopLevel);
                 UnknownFields.requireNoneAtTopLevel(update.getFieldTimesMs());
                 UnknownFields.requireNoneAtTopLevel(update.getTags());
+                UnknownFields.requireNoneAtTopLevel(update.getSourcePosition());
                 batch.decoded.addUpdates(update);
             } catch (StatusRuntimeException e) {
                 batch.addError(index, update.getTruckId(), e);

@@ -16,7 +16,8 @@ public final class CarrierUpdates {
             "available",
             "observed_at_ms",
             "update_number",
-            "first_sent_at_ms");
+            "first_sent_at_ms",
+            "source_position");
 
     private CarrierUpdates() {}
 

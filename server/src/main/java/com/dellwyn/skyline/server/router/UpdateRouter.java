@@ -133,7 +133,8 @@ public final class UpdateRouter implements AutoCloseable {
             return CompletableFuture.completedFuture(UpdateResponse.getDefaultInstance());
         }
         admission.admitUpdates(updateCount);
-        PendingRequest pending = new PendingRequest(request, validator, runtime);
+        PendingRequest pending =
+                new PendingRequest(request, PositionGate.guardValidator(request, validator, views), runtime);
         synchronized (arrivals) {
             if (isClosed) {
                 throw CLOSED.asRuntimeException();

@@ -16,6 +16,7 @@ import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PackedFixes;
 import com.dellwyn.skyline.server.partition.state.RowExtensions;
 import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.SourcePositions;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.partition.EndedHoldIds;
@@ -131,6 +132,12 @@ public final class UpdateValidator {
                             ? validateExportedTime("observed_at_ms", update.getObservedAtMs())
                             : validateTime(update.getObservedAtMs()));
         }
+        if (update.hasSourcePosition()) {
+            if (!update.hasObservedAtMs()) {
+                throw Statuses.createInvalidArgument("observed_at_ms is missing, but source_position requires it");
+            }
+            stored.setSourcePosition(update.getSourcePosition());
+        }
         if (update.hasPricePerMile()) {
             stored.setPrice(Quantity.PRICE.toStored("price_per_mile", update.getPricePerMile()));
         }
@@ -185,6 +192,12 @@ public final class UpdateValidator {
             restored.setAssignedAfterMs(
                     validateRange("assigned_after_ms", row.getAssignedAfterMs(), Rows.NEVER_MS, Rows.MAX_TIME_MS));
         }
+        try {
+            SourcePositions.checkPositions(row.getSourcePositions().getEntriesList());
+        } catch (IllegalArgumentException exception) {
+            throw Statuses.createInvalidArgument(String.valueOf(exception.getMessage()));
+        }
+        restored.addAllPositions(row.getSourcePositions().getEntriesList());
         if (row.hasHold()) {
             TruckHold hold = row.getHold();
             restored.getHoldBuilder()

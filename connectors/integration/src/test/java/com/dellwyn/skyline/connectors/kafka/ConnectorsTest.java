@@ -83,14 +83,6 @@ final class ConnectorsTest extends DeploymentFixture {
             kafka.worker.kill();
             kafka.worker.start();
             sendUpdates(producer);
-
-            // Only a later timestamp lets the sink commit a record without a time. These are the only ones left.
-            for (int partition = 0; partition < 3; partition++) {
-                long timestampMs = System.currentTimeMillis() + 240_000;
-                producer.send(new ProducerRecord<>(
-                                "truck-updates", partition, timestampMs, "absent" + partition, (String) null))
-                        .get();
-            }
         }
 
         waitUntilAsserted(() -> assertThat(kafka.countCommittedRecords("sink")).isEqualTo(sentCount));
@@ -112,54 +104,50 @@ final class ConnectorsTest extends DeploymentFixture {
     }
 
     @Test
-    void updateWithItsOwnTimeLetsTheSinkCommitAnEarlierRemoval() throws Exception {
-        kafka.createConnector("timed", createSinkConfig("timed"));
+    void offsetsOrderEqualAndLateTimestampsAcrossARestartAndARecreatedTopic() throws Exception {
+        kafka.createConnector("late", createSinkConfig("late"));
         long nowMs = System.currentTimeMillis();
-        String removal = "{\"remove\": true, \"observed_at_ms\": " + nowMs + "}";
-        try (KafkaProducer<String, String> producer = kafka.createProducer()) {
-            producer.send(new ProducerRecord<>("timed", 0, nowMs - 3_000, "untimed", (String) null))
-                    .get();
-            producer.send(new ProducerRecord<>("timed", 0, nowMs, "timed", removal))
-                    .get();
-        }
+        sendLateRecords(nowMs, 1, createFullUpdate("late").toString());
+        kafka.callUntilAccepted("POST", "/connectors/late/tasks/0/restart", "");
+        sendLateRecords(nowMs, 2, createRepricing("late").toString());
+        assertThat(readStoredPrices()).containsEntry("late", lastPrice);
+        sendLateRecords(nowMs - 3_600_000, 3, createRepricing("late").toString());
+        assertThat(readStoredPrices()).containsEntry("late", lastPrice);
 
-        // The record with the highest timestamp stays uncommitted.
-        waitUntilAsserted(() -> assertThat(kafka.countCommittedRecords("timed")).isEqualTo(1));
-        kafka.callUntilAccepted("DELETE", "/connectors/timed", "");
+        kafka.callUntilAccepted("PUT", "/connectors/late/stop", "");
+        kafka.callUntilAccepted("DELETE", "/connectors/late/offsets", "");
+        kafka.recreateTopic("late", 1);
+        kafka.callUntilAccepted("PUT", "/connectors/late/resume", "");
+        sendLateRecords(nowMs + 1_000, 2, createRepricing("late").toString(), null);
+        assertThat(readStoredPrices()).doesNotContainKey("late");
+        kafka.callUntilAccepted("DELETE", "/connectors/late", "");
+        expectedPrices.remove("late");
     }
 
     @Test
-    void lateRecordWithTheTimestampOfACommittedOneAppliesAfterARestart() throws Exception {
-        kafka.createConnector("late", createSinkConfig("late"));
-        long nowMs = System.currentTimeMillis();
+    void abortedTransactionAndUnreadableRemovalsChangeNothing() throws Exception {
+        cluster.postJson("/v1/updates", Map.of("updates", List.of(createFullUpdate("kept"))));
+        ObjectNode config = createSinkConfig("unreadable")
+                .put("value.converter", "org.apache.kafka.connect.json.JsonConverter")
+                .put("value.converter.schemas.enable", "false");
+        kafka.createConnector("unreadable", config);
+        kafka.sendAbortedRecord(new ProducerRecord<>("unreadable", "kept", null));
         try (KafkaProducer<String, String> producer = kafka.createProducer()) {
-            producer.send(new ProducerRecord<>(
-                            "late",
-                            0,
-                            nowMs - 3_000,
-                            "late",
-                            createFullUpdate("late").toString()))
-                    .get();
-            producer.send(new ProducerRecord<>("late", 0, nowMs, "punctual", (String) null))
-                    .get();
+            for (String value : List.of("", " ", "null")) {
+                producer.send(new ProducerRecord<>("unreadable", "kept", value)).get();
+            }
+            producer.send(new ProducerRecord<>("unreadable", "\"kept\"", null)).get();
+            // The marker of the transaction has an offset too.
             waitUntilAsserted(
-                    () -> assertThat(kafka.countCommittedRecords("late")).isEqualTo(1));
-            kafka.callUntilAccepted("POST", "/connectors/late/tasks/0/restart", "");
-            producer.send(new ProducerRecord<>(
-                            "late",
-                            0,
-                            nowMs - 3_000,
-                            "late",
-                            createRepricing("late").toString()))
-                    .get();
-            waitUntilAsserted(() -> assertThat(readStoredPrices()).containsEntry("late", lastPrice));
+                    () -> assertThat(kafka.countCommittedRecords("unreadable")).isEqualTo(6));
+            assertThat(kafka.readTopic("unreadable-rejected")).hasSize(4);
+            assertThat(readStoredPrices()).containsKey("kept");
 
-            // The tests share the cluster.
-            producer.send(new ProducerRecord<>("late", 0, nowMs, "late", (String) null))
-                    .get();
-            waitUntilAsserted(() -> assertThat(readStoredPrices()).doesNotContainKey("late"));
+            producer.send(new ProducerRecord<>("unreadable", "kept", null)).get();
         }
-        kafka.callUntilAccepted("DELETE", "/connectors/late", "");
+        waitUntilAsserted(() -> assertThat(readStoredPrices()).doesNotContainKey("kept"));
+        kafka.callUntilAccepted("DELETE", "/connectors/unreadable", "");
+        expectedPrices.remove("kept");
     }
 
     @Test
@@ -226,6 +214,16 @@ final class ConnectorsTest extends DeploymentFixture {
         });
         assertThat(kafka.readTopic("idle-heartbeats")).isNotEmpty();
         kafka.callUntilAccepted("DELETE", "/connectors/idle", "");
+    }
+
+    private void sendLateRecords(long timestampMs, long expectedOffset, String... values) throws Exception {
+        try (KafkaProducer<String, String> producer = kafka.createProducer()) {
+            for (String value : values) {
+                producer.send(new ProducerRecord<>("late", 0, timestampMs, "late", value))
+                        .get();
+            }
+        }
+        waitUntilAsserted(() -> assertThat(kafka.countCommittedRecords("late")).isEqualTo(expectedOffset));
     }
 
     private ObjectNode createSinkConfig(String topic) throws Exception {

@@ -14,9 +14,15 @@ abstract class DeploymentFixture {
 
     abstract int getPartitionCount();
 
+    /** Returns the checkout whose nodes and plugin start first. */
+    Path getFirstProgramRoot() {
+        return SkylineCluster.ROOT;
+    }
+
     @BeforeAll
     void startProcesses(@TempDir Path directory) throws Exception {
         cluster = new SkylineCluster(directory, getPartitionCount());
+        cluster.programRoot = getFirstProgramRoot();
         kafka = new KafkaDeployment(directory, cluster);
         kafka.broker.start();
         kafka.worker.start();

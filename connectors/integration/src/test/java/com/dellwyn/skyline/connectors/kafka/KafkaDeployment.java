@@ -27,6 +27,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -37,6 +38,7 @@ final class KafkaDeployment implements AutoCloseable {
     final KafkaProcess broker;
     final KafkaProcess worker;
     private final SkylineCluster cluster;
+    private final Path pluginLink;
     private final String brokerAddress = "127.0.0.1:" + KafkaProcess.findFreePort();
     private final String workerUrl = "http://127.0.0.1:" + KafkaProcess.findFreePort();
     private final Admin admin = Admin.create(Map.of("bootstrap.servers", brokerAddress));
@@ -45,6 +47,8 @@ final class KafkaDeployment implements AutoCloseable {
 
     KafkaDeployment(Path directory, SkylineCluster cluster) throws Exception {
         this.cluster = cluster;
+        pluginLink = directory.resolve("plugins");
+        installPlugin(cluster.programRoot);
         broker = KafkaProcess.createBroker(directory, brokerAddress);
 
         Path workerFile = Files.writeString(
@@ -79,6 +83,12 @@ final class KafkaDeployment implements AutoCloseable {
                 .untilAsserted(assertion);
     }
 
+    /** The worker loads the plugin of the checkout {@code root} at its next start. */
+    void installPlugin(Path root) throws IOException {
+        Files.deleteIfExists(pluginLink);
+        Files.createSymbolicLink(pluginLink, root.resolve("connectors/target/plugins"));
+    }
+
     void waitUntilWorkerIsReady() {
         waitUntilAsserted(
                 () -> assertThat(callWorker("GET", "/health", "").statusCode()).isEqualTo(200));
@@ -88,6 +98,21 @@ final class KafkaDeployment implements AutoCloseable {
         admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)))
                 .all()
                 .get();
+    }
+
+    void recreateTopic(String name, int partitionCount) throws Exception {
+        admin.deleteTopics(List.of(name)).all().get();
+        waitUntilAsserted(() -> createTopic(name, partitionCount));
+    }
+
+    void sendAbortedRecord(ProducerRecord<String, String> record) throws Exception {
+        Map<String, Object> settings = Map.of("bootstrap.servers", brokerAddress, "transactional.id", "aborted");
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(record).get();
+            producer.abortTransaction();
+        }
     }
 
     KafkaProducer<String, String> createProducer() {
@@ -196,8 +221,6 @@ final class KafkaDeployment implements AutoCloseable {
     private String readDeployFile(String name) throws IOException {
         return Files.readString(ROOT.resolve("deploy/kafka").resolve(name))
                 .replace("/etc/skyline/security", cluster.securityDirectory.toString())
-                .replace(
-                        "/opt/skyline/connectors",
-                        ROOT.resolve("connectors/target/plugins").toString());
+                .replace("/opt/skyline/connectors", pluginLink.toString());
     }
 }

@@ -15,6 +15,7 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -24,6 +25,10 @@ final class SkylineCluster {
     static final ObjectMapper JSON = new ObjectMapper();
 
     final Path securityDirectory;
+
+    /** The checkout whose build the next command runs. */
+    Path programRoot = ROOT;
+
     private final Path directory;
     private final int partitionCount;
     private final HttpClient http;
@@ -56,10 +61,24 @@ final class SkylineCluster {
     }
 
     void killNode(int index) throws IOException {
-        ProcessHandle node =
-                ProcessHandle.of(readNodes().get(index).get("pid").asLong()).orElseThrow();
-        node.destroyForcibly();
-        node.onExit().join();
+        endNode(index, ProcessHandle::destroyForcibly);
+    }
+
+    void stopNode(int index) throws IOException {
+        endNode(index, ProcessHandle::destroy);
+    }
+
+    /** Returns the process of a command for the running cluster, which writes to {@code log}. */
+    Process startClientCommand(Path log, String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of(arguments));
+        command.add("--url=" + String.join(",", getUrls()));
+        command.add("--ca=" + securityDirectory.resolve("ca.pem"));
+        command.add("--token-file=" + securityDirectory.resolve("admin.token"));
+        return startCommand(log, command);
+    }
+
+    String readNodeLog(int index) throws IOException {
+        return Files.readString(directory.resolve("cluster/node-" + (index + 1) + ".log"));
     }
 
     List<String> getUrls() throws IOException {
@@ -94,13 +113,24 @@ final class SkylineCluster {
         return JSON.readTree(directory.resolve("cluster/cluster.json").toFile()).get("nodes");
     }
 
+    private void endNode(int index, Consumer<ProcessHandle> signal) throws IOException {
+        ProcessHandle node =
+                ProcessHandle.of(readNodes().get(index).get("pid").asLong()).orElseThrow();
+        signal.accept(node);
+        node.onExit().join();
+    }
+
     private void runCommand(String... arguments) throws Exception {
-        List<String> command = new ArrayList<>(List.of(arguments));
-        command.addFirst(ROOT.resolve("bin/skyline").toString());
         Path log = directory.resolve("command.log");
+        int exitCode = startCommand(log, List.of(arguments)).waitFor();
+        assertThat(exitCode).as(Files.readString(log)).isZero();
+    }
+
+    private Process startCommand(Path log, List<String> arguments) throws IOException {
+        List<String> command = new ArrayList<>(arguments);
+        command.addFirst(programRoot.resolve("bin/skyline").toString());
         var builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
         builder.environment().put("SKYLINE_NODE_SETTINGS", "{\"security_dir\": \"%s\"}".formatted(securityDirectory));
-        int exitCode = builder.start().waitFor();
-        assertThat(exitCode).as(Files.readString(log)).isZero();
+        return builder.start();
     }
 }

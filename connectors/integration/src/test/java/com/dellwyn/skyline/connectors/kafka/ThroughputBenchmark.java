@@ -31,13 +31,6 @@ final class ThroughputBenchmark extends DeploymentFixture {
                 var unused = producer.send(
                         new ProducerRecord<>("truck-updates", "T" + truckIndex, createUpdate(truckIndex, random)));
             }
-            // Only a later timestamp lets the sink commit a record without a time.
-            for (int partition = 0; partition < 6; partition++) {
-                long timestampMs = System.currentTimeMillis() + 30_000;
-                producer.send(new ProducerRecord<>(
-                                "truck-updates", partition, timestampMs, "absent" + partition, (String) null))
-                        .get();
-            }
         }
         var firstCut = cluster.postJson("/v1/changes", Map.of()).get("through");
         kafka.createConnector("sink", kafka.createConfig("sink"));

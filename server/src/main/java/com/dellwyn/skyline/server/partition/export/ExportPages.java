@@ -96,6 +96,8 @@ public final class ExportPages {
         if (Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG)) {
             message.setAssignedAfterMs(Rows.getVerifiedTimeMs(row));
         }
+        RowExtensions.listPositions(row)
+                .forEach(position -> message.getSourcePositionsBuilder().addEntries(position));
         StoredHold hold = RowExtensions.findHold(row);
         if (hold != null) {
             message.getHoldBuilder()

@@ -133,7 +133,9 @@ public final class CurrentRules implements FormatRules {
         if (update.hasRestored()) {
             return RestoredRows.restoreRow(row, false, update, command, state);
         }
-        byte[] next = update.hasTimeMs() ? applyTimedUpdate(row, update) : applyUntimedUpdate(row, update);
+        FieldUpdate ordered = SourcePositions.raiseTimes(row, update);
+        byte[] merged = update.hasTimeMs() ? applyTimedUpdate(row, ordered) : applyUntimedUpdate(row, update);
+        byte[] next = SourcePositions.recordUpdate(row, merged, ordered, update.getTimeMs());
         long sentAtMs = update.getId().getFirstSentAtMs();
         if (update.hasId() && sentAtMs > Rows.getSendTimeMs(row) && admitSendTime(update.getId())) {
             next = next == row ? row.clone() : next;

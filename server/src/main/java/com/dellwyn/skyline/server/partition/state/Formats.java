@@ -82,6 +82,10 @@ public final class Formats {
                     checkRange("update count of a hold", operation.getUpdatesCount(), 1, 1);
                     checkHold(update.getHold());
                 }
+                if (update.hasSourcePosition()) {
+                    checkArgument(update.hasTimeMs(), "an update with a source_position must have a time");
+                    checkRange("position", update.getSourcePosition().getPosition(), 0, Long.MAX_VALUE);
+                }
                 if (update.hasRestored()) {
                     checkRestoredRow(update);
                 }
@@ -108,6 +112,7 @@ public final class Formats {
             checkHold(restored.getHold());
         }
         EndedHolds.checkIds(restored.getEndedHolds());
+        SourcePositions.checkPositions(restored.getPositionsList());
         checkRange("position_age_ms", restored.getPositionAgeMs(), 0, Rows.MAX_TIME_MS);
         checkRange("position_age_time_ms", restored.getPositionAgeTimeMs(), 0, Rows.MAX_TIME_MS);
         checkRange("assigned_after_ms", restored.getAssignedAfterMs(), Rows.NEVER_MS, Rows.MAX_TIME_MS);

@@ -66,6 +66,9 @@ final class RestoredRows {
         if (restored.hasAssignedAfterMs()) {
             Rows.setFlag(next, Rows.CLOCK_TIME_FLAG, true);
         }
+        if (isFirstRow && restored.getPositionsCount() > 0) {
+            next = RowExtensions.replacePositions(next, restored.getPositionsList());
+        }
         return restored.hasHold() && !Rows.isHeld(next) ? restoreHold(next, restored, command, state) : next;
     }
 

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.dellwyn.skyline.api.StoredPosition;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.proto.partition.RowExtension;
 import com.dellwyn.skyline.server.proto.partition.StoredHold;
@@ -9,6 +10,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +23,10 @@ public final class RowExtensions {
     public static final int MAX_SUBJECT_BYTES = 320;
 
     /** Above the size of every valid extension. */
-    static final int MAX_BYTE_COUNT = 512;
+    static final int MAX_BYTE_COUNT = 640;
 
     private static final int LABEL_TIMES_FLAG = 1;
+    private static final int POSITIONS_FLAG = 2;
     private static final int LABEL_TIMES_BYTES = 2 * Rows.TIME_BYTES;
 
     private RowExtensions() {}
@@ -62,7 +65,9 @@ public final class RowExtensions {
     /** Returns a copy of {@code row} with another extension. It keeps the times of the labels if both have them. */
     private static byte[] buildRow(byte[] row, boolean hasTimes, RowExtension extension) {
         int recordBytes = TruckRecord.getByteCount(row);
-        int flags = (hasTimes ? LABEL_TIMES_FLAG : 0) | (extension.hasHold() ? Rows.HELD_FLAG : 0);
+        int flags = (hasTimes ? LABEL_TIMES_FLAG : 0)
+                | (extension.hasHold() ? Rows.HELD_FLAG : 0)
+                | (extension.getPositionsCount() > 0 ? POSITIONS_FLAG : 0);
         ByteBuffer next = ByteBuffer.allocate(recordBytes
                 + (flags == 0 ? 0 : 1 + (hasTimes ? LABEL_TIMES_BYTES : 0) + extension.getSerializedSize())
                 + Rows.TRAILER_BYTES);
@@ -89,6 +94,17 @@ public final class RowExtensions {
         RowExtension.Builder extension = getExtension(row).toBuilder();
         return buildRow(
                 row, hasLabelTimes(row), (hold == null ? extension.clearHold() : extension.setHold(hold)).build());
+    }
+
+    /** Returns the {@link SourcePositions} of {@code row}. */
+    public static List<StoredPosition> listPositions(byte[] row) {
+        return hasFlag(row, POSITIONS_FLAG) ? getExtension(row).getPositionsList() : List.of();
+    }
+
+    static byte[] replacePositions(byte[] row, List<StoredPosition> positions) {
+        RowExtension.Builder extension = getExtension(row).toBuilder().clearPositions();
+        return buildRow(
+                row, hasLabelTimes(row), extension.addAllPositions(positions).build());
     }
 
     /** Returns {@code row}, or a copy whose hold has its end changed by {@code conversion}. */
@@ -119,6 +135,7 @@ public final class RowExtensions {
                         && extension.getHold().getUnknownFields().isEmpty()
                         && Arrays.equals(row, buildRow(row, hasLabelTimes(row), extension)),
                 "row extension is not in its canonical form");
+        SourcePositions.checkPositions(extension.getPositionsList());
         if (extension.hasHold()) {
             checkNames(extension.getHold().getHoldId(), extension.getHold().getSubject());
         }

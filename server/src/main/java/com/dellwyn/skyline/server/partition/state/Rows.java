@@ -255,7 +255,7 @@ public final class Rows {
         return timesMs;
     }
 
-    private static int getArrangedIndex(Field field) {
+    static int getArrangedIndex(Field field) {
         return field.isIn(Field.LABEL_MASK) ? field.index + 2 : field.index;
     }
 
