@@ -53,6 +53,16 @@ final class FleetGenerator {
         return startUpdate(index).setPricePerMile(drawPrice()).build();
     }
 
+    /** Returns an update of a truck that no other dominates, so it is in every answer while it is available. */
+    Update createUndominatedUpdate(int rank, boolean isAvailable) {
+        return startUpdate(truckCount - 1 - rank)
+                .setPricePerMile(5 + rank)
+                .setRating(5)
+                .setHoursLeft(20 + rank)
+                .setAvailable(isAvailable)
+                .build();
+    }
+
     /** Half of the updates go to a few trucks, so they meet handoffs that are in progress. */
     Update drawUpdate() {
         int index = drawTruckIndex();

@@ -88,7 +88,8 @@ final class Opening {
         if (!listLoggedCutsUpTo(heldCut).isEmpty()) {
             return held;
         }
-        if (source == null) {
+        // The frames that a promoted source has received as a shadow have none of its deltas.
+        if (source == null || !source.isStreaming) {
             return null;
         }
         ResumePoint.Builder point = held.toBuilder();
@@ -96,7 +97,7 @@ final class Opening {
             if (!listLoggedCutsUpTo(received.cut).isEmpty()) {
                 return point.clearCut().addAllCut(received.cut.toList()).build();
             }
-            ZoneFrame frame = received.getFrame();
+            ZoneFrame frame = received.findCompleteFrame(source.key);
             if (frame == null) {
                 return null;
             }

@@ -4,6 +4,8 @@ import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -62,6 +64,9 @@ final class ZoneProgress {
         private @Nullable ZoneFrame frame;
         private @Nullable ListMultimap<Long, QueryDelta> deltasByKey;
 
+        /** The queries with a delta in a later frame of this cut, as after a delegation. Such frames are not kept. */
+        private LongSet repeatedCutKeys = LongSet.of();
+
         private ReceivedCut(long number, Cut cut, long arrivalNs, ZoneFrame frame) {
             this.number = number;
             this.cut = cut;
@@ -69,9 +74,10 @@ final class ZoneProgress {
             this.frame = frame;
         }
 
+        /** Returns the frame, if it is kept and has every delta that the query has got at this cut. */
         @Nullable
-        ZoneFrame getFrame() {
-            return frame;
+        ZoneFrame findCompleteFrame(long queryKey) {
+            return repeatedCutKeys.contains(queryKey) ? null : frame;
         }
 
         /** The frame must be present. */
@@ -82,7 +88,15 @@ final class ZoneProgress {
             return deltasByKey.get(queryKey);
         }
 
+        private void addRepeatedFrame(ZoneFrame repeated) {
+            if (frame != null && repeated.getDeltasCount() > 0) {
+                repeatedCutKeys = repeatedCutKeys.isEmpty() ? new LongOpenHashSet() : repeatedCutKeys;
+                repeated.getDeltasList().forEach(delta -> repeatedCutKeys.add(delta.getQueryKey()));
+            }
+        }
+
         private void discardFrame() {
+            repeatedCutKeys = LongSet.of();
             frame = null;
             deltasByKey = null;
         }
@@ -119,6 +133,7 @@ final class ZoneProgress {
     /** Advances to {@code frameCut} and returns true, unless that is the latest cut. */
     boolean addFrame(ZoneFrame frame, Cut frameCut, long nowNs) {
         if (!cuts.isEmpty() && frameCut.hasSameSequences(cut)) {
+            cuts.getLast().addRepeatedFrame(frame);
             return false;
         }
         cut = frameCut;
