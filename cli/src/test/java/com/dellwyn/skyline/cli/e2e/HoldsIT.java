@@ -88,6 +88,8 @@ final class HoldsIT {
                 Map.of("truck_id", best + "-unknown", "hold_id", "a"), "404 NOT_FOUND truck_id",
                 Map.of("truck_id", best, "hold_id", "a", "max_price_per_mile", 1.999),
                         "400 FAILED_PRECONDITION truck_id",
+                Map.of("truck_id", best, "hold_id", "a", "max_price_per_mile", 1.99996),
+                        "400 FAILED_PRECONDITION truck_id",
                 Map.of("truck_id", best, "hold_id", "ended"), "400 FAILED_PRECONDITION hold_id",
                 Map.of("truck_id", best), "400 INVALID_ARGUMENT hold_id has 0 bytes",
                 Map.of("hold_id", "a"), "400 INVALID_ARGUMENT truck_id has 0 bytes",

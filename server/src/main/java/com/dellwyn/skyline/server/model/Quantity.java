@@ -43,6 +43,18 @@ public enum Quantity {
                 .intValueExact();
     }
 
+    /** Returns the highest stored value that is at most {@code limit}. Throws as {@link #toStored} does. */
+    public int toStoredMaximum(String field, double limit) {
+        int nearest = toStored(field, limit);
+        return toDecimal(nearest) > limit ? nearest - 1 : nearest;
+    }
+
+    /** Returns the lowest stored value that is at least {@code limit}. Throws as {@link #toStored} does. */
+    public int toStoredMinimum(String field, double limit) {
+        int nearest = toStored(field, limit);
+        return toDecimal(nearest) < limit ? nearest + 1 : nearest;
+    }
+
     public boolean isInRange(double value) {
         return value >= minimum && value <= maximum;
     }

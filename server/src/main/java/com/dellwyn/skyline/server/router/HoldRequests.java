@@ -34,7 +34,7 @@ public final class HoldRequests {
             command.setTtlMs((long) Math.ceil(seconds * 1_000));
         }
         if (request.hasMaxPricePerMile()) {
-            command.setMaxPrice(Quantity.PRICE.toStored("max_price_per_mile", request.getMaxPricePerMile()));
+            command.setMaxPrice(Quantity.PRICE.toStoredMaximum("max_price_per_mile", request.getMaxPricePerMile()));
         }
         return sendCommand(router, request.getTruckId(), command);
     }

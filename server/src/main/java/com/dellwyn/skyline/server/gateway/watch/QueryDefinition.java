@@ -106,26 +106,14 @@ record QueryDefinition(
                     Quantity.requireInRange("max_distance_miles", move.getMaxDistanceMiles(), 0, MAX_DISTANCE_MILES));
         }
         if (move.hasMaxPricePerMile()) {
-            spec.setMaxPrice(toStoredMaximum(Quantity.PRICE, "max_price_per_mile", move.getMaxPricePerMile()));
+            spec.setMaxPrice(Quantity.PRICE.toStoredMaximum("max_price_per_mile", move.getMaxPricePerMile()));
         }
         if (move.hasMinRating()) {
-            spec.setMinRating(toStoredMinimum(Quantity.RATING, "min_rating", move.getMinRating()));
+            spec.setMinRating(Quantity.RATING.toStoredMinimum("min_rating", move.getMinRating()));
         }
         if (move.hasMinHoursLeft()) {
-            spec.setMinHours(toStoredMinimum(Quantity.HOURS, "min_hours_left", move.getMinHoursLeft()));
+            spec.setMinHours(Quantity.HOURS.toStoredMinimum("min_hours_left", move.getMinHoursLeft()));
         }
-    }
-
-    /** Returns the highest stored value that is at most {@code limit}. */
-    private static int toStoredMaximum(Quantity quantity, String field, double limit) {
-        int nearest = quantity.toStored(field, limit);
-        return quantity.toDecimal(nearest) > limit ? nearest - 1 : nearest;
-    }
-
-    /** Returns the lowest stored value that is at least {@code limit}. */
-    private static int toStoredMinimum(Quantity quantity, String field, double limit) {
-        int nearest = quantity.toStored(field, limit);
-        return quantity.toDecimal(nearest) < limit ? nearest + 1 : nearest;
     }
 
     private static void setPickup(QuerySpec.Builder spec, Pickup pickup) {
