@@ -171,11 +171,12 @@ class FleetClientTest {
     @Test
     void anyArrivalOrderThroughAnyGatewayLeavesTheSameTruckWhichAnExportRestores() {
         startCluster(REPLICATED);
+        long startMs = System.currentTimeMillis() - 60_000;
         List<Update.Builder> updates = List.of(
-                createTruck("", 0).setEquipment("reefer").setObservedAtMs(1),
-                createRemoval("").setObservedAtMs(2),
-                createTruck("", 1).setObservedAtMs(3),
-                createPosition("", 2).setAvailable(false).setObservedAtMs(4));
+                createTruck("", 0).setEquipment("reefer").setObservedAtMs(startMs + 1),
+                createRemoval("").setObservedAtMs(startMs + 2),
+                createTruck("", 1).setObservedAtMs(startMs + 3),
+                createPosition("", 2).setAvailable(false).setObservedAtMs(startMs + 4));
         List<List<Update.Builder>> orders = new ArrayList<>(Collections2.permutations(updates));
         orders.addAll(Collections2.permutations(List.of(updates.get(0), updates.get(1), updates.get(3))));
         for (int step = 0; step < updates.size(); step++) {
@@ -198,14 +199,14 @@ class FleetClientTest {
                 .extracting(update -> update.toBuilder().clearTruckId().build())
                 .containsOnly(createTruck("", 2)
                         .setAvailable(false)
-                        .setObservedAtMs(4)
+                        .setObservedAtMs(startMs + 4)
                         .setFixes(0, createPosition("", 2).getFixesBuilder(0).setWeight(1))
                         .setFieldTimesMs(FieldTimes.newBuilder()
-                                .setPricePerMile(3)
-                                .setRating(3)
-                                .setHoursLeft(3)
-                                .setFullUpdate(3)
-                                .setRemoval(2))
+                                .setPricePerMile(startMs + 3)
+                                .setRating(startMs + 3)
+                                .setHoursLeft(startMs + 3)
+                                .setFullUpdate(startMs + 3)
+                                .setRemoval(startMs + 2))
                         .build());
         assertThat(export.getAbsentTrucksList()).hasSize(6).allMatch(Update::getRemove);
         assertThat(readChanges().get("T0").getLast().getTruck())

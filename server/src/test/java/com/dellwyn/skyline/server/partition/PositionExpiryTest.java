@@ -15,6 +15,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PositionExpiryTest {
@@ -136,11 +137,22 @@ class PositionExpiryTest {
         assertThat(source.frames).allMatch(frame -> frame.trucks().isEmpty());
     }
 
-    /** A counter has no age, and a time ahead of the clock does not extend the TTL. */
+    /** A tracker whose clock was reset reports such times. */
     @ParameterizedTest
-    @ValueSource(longs = {0, 999_999_999_999L, NOW_MS + 200_000})
-    void ttlOfAPositionWithoutAnAgeCountsFromItsArrival(long observedAtMs) {
+    @ValueSource(longs = {0, 315_964_800_000L, 999_999_999_999L})
+    void positionFromBefore2001IsExpiredAtItsArrival(long observedAtMs) {
         source.nowMs = NOW_MS;
+
+        assertThat(reportsExpiry(createTruck(Duration.ZERO).setTimeMs(observedAtMs)))
+                .isTrue();
+    }
+
+    /** Format 7 takes a low time for a counter. A time ahead of the clock does not extend the TTL. */
+    @ParameterizedTest
+    @CsvSource({"7, 0", "7, 999999999999", "8, " + (NOW_MS + 200_000)})
+    void ttlOfAPositionWithoutAnAgeCountsFromItsArrival(int formatVersion, long observedAtMs) {
+        source.nowMs = NOW_MS;
+        source.formatVersion = formatVersion;
 
         assertThat(reportsExpiry(createTruck(Duration.ZERO).setTimeMs(observedAtMs)))
                 .isFalse();
@@ -162,7 +174,7 @@ class PositionExpiryTest {
     /** Applies {@code update} under the TTL, and returns whether its result has the position as expired. */
     private boolean reportsExpiry(FieldUpdate.Builder update) {
         long batchNumber = source.state.getSequence() + 1;
-        return source.applyCommand(TestUpdates.createCommand(Formats.VERSION, batchNumber, ID, update.build())
+        return source.applyCommand(TestUpdates.createCommand(source.formatVersion, batchNumber, ID, update.build())
                         .setPositionTtlMs(TTL.toMillis()))
                 .getBatchResults()
                 .getFirst()

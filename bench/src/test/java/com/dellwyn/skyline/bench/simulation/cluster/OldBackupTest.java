@@ -124,13 +124,13 @@ final class OldBackupTest {
 
     /** The stored position has the time of the expired one, or a later time. */
     @ParameterizedTest
-    @ValueSource(longs = {5, 6})
-    void expiredPositionOfABackupExpiresNoOtherPosition(long storedTimeMs) {
-        Update.Builder expired = createTruck("T").setObservedAtMs(5).setExpired(true);
-        BackupPage backup = recordBackup(source -> source.requireApplied(expired));
+    @ValueSource(longs = {0, 1})
+    void expiredPositionOfABackupExpiresNoOtherPosition(long laterMs) {
+        Update.Builder expired = createTruck("T").setExpired(true);
+        BackupPage backup = recordBackup(source -> source.requireApplied(expired.setObservedAtMs(source.getTimeMs())));
         assertThat(backup.getRows(0).getUpdate().getExpired()).isTrue();
         runScenario(target -> {
-            Update.Builder position = createPosition("T").setObservedAtMs(storedTimeMs);
+            Update.Builder position = createPosition("T").setObservedAtMs(expired.getObservedAtMs() + laterMs);
             position.getFixesBuilder(0).setLat(45);
             target.requireApplied(position);
 

@@ -33,9 +33,9 @@ final class RestoredStateTest {
     @Test
     void positionAgeCarriesOverPlusTheTimeSinceTheBackup() {
         BackupPage backup = recordBackup(source -> {
-            source.requireApplied(createTruck("silent").setObservedAtMs(1));
+            source.requireApplied(createTruck("silent"));
             source.simulation.runFor(Duration.ofMinutes(2));
-            source.requireApplied(createTruck("recent").setObservedAtMs(1));
+            source.requireApplied(createTruck("recent"));
             source.simulation.runFor(Duration.ofMinutes(1));
         });
         SeedRunner.runSeed(2, simulation -> {
@@ -115,17 +115,17 @@ final class RestoredStateTest {
     }
 
     @Test
-    void positionOfAnExportIsAsOldAsItsTimeUnlessThatIsACounter() {
+    void positionOfAnExportIsAsOldAsItsTime() {
         runScenario(target -> {
             long monthAgoMs = target.getTimeMs() - Duration.ofDays(30).toMillis();
             target.restoreBackup(createExport(
                     createTruck("silent").setObservedAtMs(monthAgoMs),
                     createTruck("recent").setObservedAtMs(target.getTimeMs()),
-                    createTruck("counter").setObservedAtMs(7)));
+                    createTruck("reset").setObservedAtMs(7)));
 
-            assertThat(List.of("silent", "recent", "counter"))
+            assertThat(List.of("silent", "recent", "reset"))
                     .filteredOn(truckId -> isExpired(target, truckId))
-                    .containsExactly("silent");
+                    .containsExactly("silent", "reset");
         });
     }
 

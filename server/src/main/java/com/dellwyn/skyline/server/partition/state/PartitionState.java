@@ -169,7 +169,7 @@ public final class PartitionState {
     }
 
     public PositionExpiry createPositionExpiry(long ttlMs) {
-        return new PositionExpiry(ageMs, ttlMs);
+        return new PositionExpiry(ageMs, ttlMs, getFormatVersion());
     }
 
     public TombstoneExpiry createTombstoneExpiry(long retentionMs) {
