@@ -58,6 +58,9 @@ public final class Main {
             BenchCommand.class,
             HelpCommand.class);
 
+    /** Netty reports it with a hex dump of the response. */
+    private static final String NO_HTTP_2_MESSAGE = "First received frame was not SETTINGS";
+
     @Option(names = "--version", versionHelp = true, description = "Show the version.")
     boolean versionRequested;
 
@@ -104,6 +107,15 @@ public final class Main {
 
     /** Only the last command runs, so it refuses the options of the commands before it. */
     private static int runLastCommand(ParseResult parseResult) {
+        for (String argument : parseResult.originalArgs()) {
+            // The JVM puts this character in place of the bytes that it cannot decode.
+            if (argument.indexOf('\uFFFD') >= 0) {
+                throw new ParameterException(
+                        parseResult.commandSpec().commandLine(),
+                        "the argument \"%s\" is not valid %s; set LC_ALL to an installed locale with the terminal's encoding"
+                                .formatted(argument, System.getProperty("sun.jnu.encoding")));
+            }
+        }
         for (ParseResult result = parseResult; result.hasSubcommand(); result = result.subcommand()) {
             for (OptionSpec option : result.matchedOptions()) {
                 if (!option.usageHelp()) {
@@ -175,6 +187,10 @@ public final class Main {
             case StatusRuntimeException e
             when e.getStatus().getCode() == Status.Code.UNAUTHENTICATED ->
                 message + " (pass --token-file, or set SKYLINE_TOKEN)";
+            case StatusRuntimeException _
+            when message != null && message.contains(NO_HTTP_2_MESSAGE) ->
+                message.substring(0, message.indexOf(NO_HTTP_2_MESSAGE))
+                        + "the server does not speak HTTP/2, which gRPC needs; name a gateway, or let the proxy pass gRPC";
             default -> message == null ? failure.toString() : message;
         };
     }

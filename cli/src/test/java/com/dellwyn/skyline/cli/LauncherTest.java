@@ -12,7 +12,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs bin/skyline in a checkout whose Maven and JDK are scripts. */
 final class LauncherTest {
@@ -81,6 +85,16 @@ final class LauncherTest {
         assertThat(usedLibrary).exists();
         assertThat(runtimes.toFile().list((_, name) -> name.startsWith("build.")))
                 .hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LANG=C", "LANG=xx_XX.UTF-8", "LC_CTYPE=UTF-8", "LC_TIME=xx_XX.UTF-8"})
+    @EnabledOnOs(OS.LINUX)
+    void replacesALocaleThatIsNotInstalled(String assignment) throws IOException {
+        writeScript("jdk/bin/java", "locale charmap 2>&1");
+        List<String> command = List.of("env", "-u", "LC_ALL", "LANG=C.UTF-8", assignment, link.toString(), "status");
+
+        assertThat(new Program(directory, command).awaitSuccess()).isEqualTo("UTF-8\n");
     }
 
     private Program startLauncher() {
