@@ -2,12 +2,14 @@ package com.dellwyn.skyline.cli;
 
 import com.dellwyn.skyline.api.NameList;
 import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.cli.transfer.NameText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -51,27 +53,28 @@ final class FilterOptions {
 
     void setFilters(SkylineRequest.Builder request) {
         Optional.ofNullable(equipment).ifPresent(request::setEquipment);
-        readNames(requiredTags, null).ifPresent(request::setRequireTags);
-        readNames(onlyCarriers, onlyCarriersFile).ifPresent(request::setOnlyCarriers);
-        readNames(excludedCarriers, excludedCarriersFile).ifPresent(request::setExcludeCarriers);
+        readNames(requiredTags, null, NameText::parseTag).ifPresent(request::setRequireTags);
+        readNames(onlyCarriers, onlyCarriersFile, NameText::parseCarrierId).ifPresent(request::setOnlyCarriers);
+        readNames(excludedCarriers, excludedCarriersFile, NameText::parseCarrierId)
+                .ifPresent(request::setExcludeCarriers);
     }
 
-    private static Optional<NameList> readNames(@Nullable List<String> values, @Nullable Path file) {
+    private static Optional<NameList> readNames(
+            @Nullable List<String> values, @Nullable Path file, UnaryOperator<String> parser) {
         if (values == null && file == null) {
             return Optional.empty();
         }
         List<String> names = new ArrayList<>(values == null ? List.of() : values);
         if (file != null) {
             try {
-                // A spreadsheet begins its UTF-8 files with a byte order mark.
-                Files.readString(file).replaceFirst("^\uFEFF", "").lines().forEach(names::add);
+                names.addAll(Files.readAllLines(file));
             } catch (IOException e) {
                 throw new IllegalArgumentException("cannot read the carriers in %s as UTF-8: %s".formatted(file, e), e);
             }
         }
         return Optional.of(NameList.newBuilder()
                 .addAllNames(names.stream()
-                        .map(String::strip)
+                        .map(parser)
                         .filter(name -> !name.isEmpty())
                         .toList())
                 .build());

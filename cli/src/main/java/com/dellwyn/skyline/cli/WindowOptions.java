@@ -68,11 +68,14 @@ final class WindowOptions {
                 : request.setIncludeDetails(true);
     }
 
-    /** The gateway validates the window. A {@code rowLimit} of {@link Integer#MAX_VALUE} is none. */
+    /** The gateway validates the window. A {@code rowLimit} of {@link Integer#MAX_VALUE} is none, and is refused. */
     SkylineRequest.Builder addWindow(SkylineRequest.Builder request, int rowLimit) {
-        if (rowLimit < Integer.MAX_VALUE) {
-            request.setLimit(rowLimit);
+        if (rowLimit == Integer.MAX_VALUE) {
+            String option =
+                    offset != null ? "--offset" : orderName != null ? "--order-by " + orderName : "--score-weights";
+            throw new IllegalArgumentException(option + " requires --limit, from 1 to " + MAX_WINDOW_LIMIT);
         }
+        request.setLimit(rowLimit);
         Optional.ofNullable(offset).ifPresent(request::setOffset);
         if (!weightsByName.isEmpty()) {
             request.setScoreWeights(parseWeights());

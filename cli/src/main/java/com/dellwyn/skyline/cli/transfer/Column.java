@@ -37,7 +37,9 @@ enum Column {
     FIELD_TIMES_MS("", ""),
     REMOVE("", "delete");
 
-    private static final Pattern IGNORED_CHARACTERS = Pattern.compile("[^\\p{L}\\p{N}]");
+    /** A percent sign or another currency than the dollar names a unit, so it is part of the name. */
+    private static final Pattern IGNORED_CHARACTERS = Pattern.compile("[^\\p{L}\\p{N}\\p{Sc}%]|\\$");
+
     private static final Pattern WORD_BOUNDARY = Pattern.compile("[^\\p{L}]+|(?<=\\p{Ll})(?=\\p{Lu})");
     private static final Map<String, Column> COLUMNS_BY_NAME = new HashMap<>();
 

@@ -133,6 +133,10 @@ final class CsvReader {
             section.qualifiers.checkRow(cells);
             group.addRow(row.values());
             group.isPossibleExport &= section.isPossibleExport && LegacyExports.matchesCsvRow(section.header, cells);
+            group.origin = rowParser.getOrigin() != null ? rowParser.getOrigin() : group.origin;
+            if (group.ambiguousNumber == null) {
+                group.ambiguousNumber = rowParser.getNumberParser().getAmbiguousNumber();
+            }
             section.truncation.addCompleteRow(cells);
         } catch (BadValueException e) {
             group.rejected = true;
@@ -163,6 +167,20 @@ final class CsvReader {
                     Column column = section.header.getColumn(index);
                     return column != null && !column.isText() && Doubles.tryParse(cells.get(index)) != null;
                 });
+    }
+
+    /** The result must not depend on whether the number precedes the file's first decimal comma. */
+    private void rejectAmbiguousNumber(RowGroup group) {
+        if (group.ambiguousNumber != null && rowParser.getNumberParser().hasSeenDecimalComma()) {
+            rejectGroup(group, group.ambiguousNumber.createError());
+        }
+    }
+
+    private void rejectGroup(RowGroup group, BadValueException cause) {
+        if (!group.rejected && !rejectedTruckIds.contains(group.key.truckId())) {
+            sink.onError(group.lineNumber, cause.getMessage() + describeSkip(group.key.truckId(), false));
+        }
+        group.rejected = true;
     }
 
     /** A row without a time is stamped now, so it would silently replace the truck's rows that have one. */
@@ -198,6 +216,8 @@ final class CsvReader {
     }
 
     private void passUpdates() {
+        groups.forEach(this::rejectAmbiguousNumber);
+        new ExportedRows(groupsByKey, this::rejectGroup).reassembleTrucks(groups);
         groupsByKey.clear();
         // The feed and the summary then do not depend on the order of the rows.
         groups.sort(Comparator.comparingLong(group -> group.key.timeMs()));

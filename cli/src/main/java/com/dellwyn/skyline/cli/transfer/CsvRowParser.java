@@ -68,8 +68,8 @@ final class CsvRowParser {
         if (text.isEmpty()) {
             return;
         }
-        if (column == Column.TRUCK_ID && !cell.startsWith("'")) {
-            RowParser.checkIdIsExact(text);
+        if (column != null && isText && !cell.startsWith("'")) {
+            RowParser.checkNameIsExact(column, text);
         }
         if (column == Column.OBSERVED_AT_MS) {
             TimeParser.checkIsNoDate(text);

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.cli.transfer;
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Update;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.util.Collection;
@@ -12,12 +13,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The times of a truck's fields as one CSV cell, such as {@code observed_at=900 fixes=700 full_update=500}. The cell
- * counts only while the row has the time that it starts with, so a row whose time is edited is a new update.
+ * The {@link ExportOrigin} and the times of a truck's fields as one CSV cell, such as {@code observed_at=900 fix_count=1 fixes=700}.
+ * The times count only while the row has the time that the cell starts with, so a row whose time is edited is a new update.
  */
 final class FieldTimesText {
     private static final String NAME = Column.FIELD_TIMES_MS.fieldName;
-    private static final String PREFIX = Column.OBSERVED_AT.fieldName + "=";
 
     /** Precedes the name of a field that was cleared at the key's time. An empty cell alone leaves the field as it is. */
     private static final String CLEARED_PREFIX = "cleared_";
@@ -37,7 +37,7 @@ final class FieldTimesText {
             return "";
         }
         FieldTimes.Builder times = truck.getFieldTimesMs().toBuilder();
-        var cell = new StringBuilder(PREFIX).append(truck.getObservedAtMs());
+        var cell = new StringBuilder(ExportOrigin.formatAssignments(truck));
         for (FieldDescriptor field : CLEARABLE_FIELDS) {
             if (truck.hasField(field) && truck.getField(field).equals(getEmptyValue(field))) {
                 FieldDescriptor timeField = FieldTimes.getDescriptor().findFieldByName(field.getName());
@@ -56,14 +56,12 @@ final class FieldTimesText {
         return cell.toString();
     }
 
-    static void applyCell(String cell, Update.Builder update) throws BadValueException {
-        if (!cell.startsWith(PREFIX)) {
-            throw new BadValueException(NAME, cell, "expected the text that an export wrote, or an empty cell");
-        }
-        List<String> assignments = Splitter.on(' ').splitToList(cell);
-        if (update.hasObservedAtMs() && assignments.getFirst().equals(PREFIX + update.getObservedAtMs())) {
+    static ExportOrigin applyCell(String cell, Update.Builder update) throws BadValueException {
+        List<String> assignments = Lists.newArrayList(Splitter.on(' ').split(cell));
+        ExportOrigin origin = ExportOrigin.takeAssignments(assignments);
+        if (update.hasObservedAtMs() && origin.timeMs() == update.getObservedAtMs()) {
             FieldTimes.Builder times = FieldTimes.newBuilder();
-            for (String assignment : assignments.subList(1, assignments.size())) {
+            for (String assignment : assignments) {
                 List<String> parts = Splitter.on('=').limit(2).splitToList(assignment);
                 Optional<FieldDescriptor> cleared = CLEARABLE_FIELDS.stream()
                         .filter(field -> parts.getFirst().equals(CLEARED_PREFIX + field.getName()))
@@ -74,6 +72,7 @@ final class FieldTimesText {
             }
             update.setFieldTimesMs(times);
         }
+        return origin;
     }
 
     /** Undoes the clearing of each field whose column is deleted or ignored. */

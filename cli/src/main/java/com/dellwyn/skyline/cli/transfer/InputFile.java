@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 
 /** The source of an import or a restore: a file or standard input, which may be compressed with gzip. It is read once. */
 public final class InputFile implements Closeable {
@@ -44,11 +45,9 @@ public final class InputFile implements Closeable {
         boolean isCompressed = (buffered.read() | buffered.read() << Byte.SIZE) == GZIPInputStream.GZIP_MAGIC;
         buffered.reset();
         try {
-            content = isCompressed
-                    ? new BufferedInputStream(new GZIPInputStream(buffered, BUFFER_BYTES), BUFFER_BYTES)
-                    : buffered;
+            content = isCompressed ? new BufferedInputStream(openGzip(buffered), BUFFER_BYTES) : buffered;
         } catch (EOFException e) {
-            throw new IOException(name + " is truncated", e);
+            throw createTruncationError();
         }
     }
 
@@ -89,6 +88,19 @@ public final class InputFile implements Closeable {
         }
         content.reset();
         return line.toString(ISO_8859_1).strip();
+    }
+
+    private InputStream openGzip(InputStream compressed) throws IOException {
+        return new ProxyInputStream(new GZIPInputStream(compressed, BUFFER_BYTES)) {
+            @Override
+            protected void handleIOException(IOException e) throws IOException {
+                throw e instanceof EOFException ? createTruncationError() : e;
+            }
+        };
+    }
+
+    private EOFException createTruncationError() {
+        return new EOFException(name + " is truncated");
     }
 
     @Override

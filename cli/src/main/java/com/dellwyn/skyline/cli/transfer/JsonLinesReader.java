@@ -177,9 +177,9 @@ final class JsonLinesReader {
         }
         if (column == Column.TRUCK_ID) {
             mapping.checkIdColumn(key, List.of());
-            if (parser.currentToken().isNumeric()) {
-                RowParser.checkIdIsExact(text);
-            }
+        }
+        if (isText && parser.currentToken().isNumeric()) {
+            RowParser.checkNameIsExact(column, text);
         }
         rowParser.setValue(column, text);
     }

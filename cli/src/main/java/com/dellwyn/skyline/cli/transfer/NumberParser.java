@@ -2,6 +2,7 @@ package com.dellwyn.skyline.cli.transfer;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses one file's numbers as people and spreadsheets write them. The gateway checks their ranges. Not thread-safe.
@@ -13,13 +14,43 @@ final class NumberParser {
     // Without the lookbehind, the search takes quadratic time in a run of spaces.
     private static final Pattern CURRENCY = Pattern.compile("^(US\\$|USD|\\$)\\h*|(?<!\\h)\\h*+(USD|\\$)$");
 
+    /** A number whose point is a thousands separator if the file has decimal commas. */
+    record AmbiguousNumber(Column column, String text) {
+        BadValueException createError() {
+            String number = CURRENCY.matcher(text).replaceAll("");
+            return new BadValueException(
+                    column.fieldName,
+                    text,
+                    "its separator is ambiguous: write " + number.replaceAll("[.,]", "") + " or "
+                            + number.replace(',', '.') + "0");
+        }
+    }
+
     private boolean hasSeenDecimalComma;
+    private @Nullable AmbiguousNumber ambiguousNumber;
+
+    void startRow() {
+        ambiguousNumber = null;
+    }
+
+    boolean hasSeenDecimalComma() {
+        return hasSeenDecimalComma;
+    }
+
+    /** Returns a number of the row that was accepted only because no decimal comma had preceded it, or null. */
+    @Nullable
+    AmbiguousNumber getAmbiguousNumber() {
+        return ambiguousNumber;
+    }
 
     /**
      * Parses trimmed, non-empty {@code text}. A comma is a decimal separator unless it can be a thousands separator.
      */
     double parseNumber(Column column, String text) throws BadValueException {
         if (!hasSeenDecimalComma && isPlainDecimal(text)) {
+            if (text.lastIndexOf('.') == text.length() - 4 && canBeGrouped(column, text)) {
+                ambiguousNumber = new AmbiguousNumber(column, text);
+            }
             return NumberInput.parseDouble(text, true);
         }
         String number = text.replace('\u2212', '-');
@@ -34,11 +65,7 @@ final class NumberParser {
         }
         boolean hasComma = number.indexOf(',') >= 0;
         if (hasComma != hasSeenDecimalComma && canBeGrouped(column, number)) {
-            throw new BadValueException(
-                    column.fieldName,
-                    text,
-                    "its separator is ambiguous: write " + number.replaceAll("[.,]", "") + " or "
-                            + number.replace(',', '.') + "0");
+            throw new AmbiguousNumber(column, text).createError();
         }
         hasSeenDecimalComma |= hasComma;
         return NumberInput.parseDouble(number.replace(',', '.'), true);

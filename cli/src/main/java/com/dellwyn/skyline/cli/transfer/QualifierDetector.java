@@ -40,6 +40,11 @@ final class QualifierDetector {
                     UNIT + "|per|(price|rate|cost) (type|per)|distance " + UNIT,
                     rejectWords("kms?|kilomet(er|re)s?|cents?|eur|cad|mxn|gbp|flat|total|hour|hourly|day|load"),
                     "prices in US dollars per mile"),
+            new Rule(
+                    Column.PRICE_PER_MILE,
+                    ".*",
+                    rejectOnly("(?-i)EUR|CAD|MXN|GBP|CHF|PLN|AUD|(CA?|MX|AU?)\\$|[\\p{Sc}&&[^$]]"),
+                    "prices in US dollars per mile"),
             new Rule(Column.HOURS_LEFT, "(hours|hrs|hos)( left)? " + UNIT, allowOnly("h|hrs?|hours?"), "decimal hours"),
             new Rule(Column.HOURS_LEFT, UNIT, rejectWords("mins?|minutes?|secs?|seconds?"), "decimal hours"),
             new Rule(

@@ -39,6 +39,15 @@ final class RowGroup {
     boolean rejected;
     boolean isPossibleExport = true;
 
+    /** Null unless a row is from an export. */
+    @Nullable
+    ExportOrigin origin;
+
+    NumberParser.@Nullable AmbiguousNumber ambiguousNumber;
+
+    /** The rows that have a fix, which may repeat one. */
+    int fixRowCount;
+
     // NaN stands for an absent value.
     private double pricePerMile = Double.NaN;
     private double rating = Double.NaN;
@@ -92,8 +101,23 @@ final class RowGroup {
         expired |= row.getExpired();
         remove |= row.getRemove();
         if (row.getFixesCount() > 0) {
+            fixRowCount++;
             addFix(row.getFixes(0));
         }
+    }
+
+    /** Adds the rows of {@code other}, of which only the fixes count. */
+    void addFixesOf(RowGroup other) throws BadValueException {
+        rowCount += other.rowCount;
+        fixRowCount += other.fixRowCount;
+        for (Fix fix : other.toUpdate().getFixesList()) {
+            addFix(fix);
+        }
+    }
+
+    /** Returns whether the rows are from an export, and have another time than it gave them. */
+    boolean isEdited() {
+        return origin != null && origin.timeMs() != key.timeMs;
     }
 
     Update toUpdate() {
@@ -125,9 +149,6 @@ final class RowGroup {
         if (fieldTimes != null) {
             update.setFieldTimesMs(fieldTimes);
         }
-        if (expired) {
-            update.setExpired(true);
-        }
         for (int index = 0; index < fixValueCount; index += VALUES_PER_FIX) {
             Fix.Builder fix = Fix.newBuilder().setLat(fixValues[index]).setLon(fixValues[index + 1]);
             if (!Double.isNaN(fixValues[index + 2])) {
@@ -137,6 +158,9 @@ final class RowGroup {
                 fix.setAccuracyMeters(fixValues[index + 3]);
             }
             update.addFixes(fix);
+        }
+        if (expired && !(isEdited() && origin != null && origin.isExpiredPositionReplacedBy(update.getFixesList()))) {
+            update.setExpired(true);
         }
         FieldTimesText.clearUnusedTimes(update);
         return update.build();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the update of one row or one JSON line from its values, in any order. Not thread-safe. */
 final class RowParser {
@@ -20,6 +21,7 @@ final class RowParser {
     private final Update.Builder update = Update.newBuilder();
     private final Fix.Builder fix = Fix.newBuilder();
     private String fieldTimesCell = "";
+    private @Nullable ExportOrigin origin;
     private int latitudeSign;
     private int longitudeSign;
 
@@ -32,6 +34,8 @@ final class RowParser {
         update.clear().setTruckId(defaultTruckId);
         fix.clear();
         fieldTimesCell = "";
+        origin = null;
+        numberParser.startRow();
         latitudeSign = 0;
         longitudeSign = 0;
     }
@@ -85,7 +89,7 @@ final class RowParser {
             }
         }
         if (!fieldTimesCell.isEmpty()) {
-            FieldTimesText.applyCell(fieldTimesCell, update);
+            origin = FieldTimesText.applyCell(fieldTimesCell, update);
         }
         return update;
     }
@@ -95,19 +99,31 @@ final class RowParser {
         return update;
     }
 
-    /** Refuses an id that was saved as a floating-point number, which would merge or duplicate trucks. */
-    static void checkIdIsExact(String text) throws BadValueException {
-        if (Character.isDigit(text.charAt(0)) && SCIENTIFIC_NUMBER.matcher(text).matches()) {
-            throw new BadValueException(
-                    Column.TRUCK_ID.fieldName,
-                    text,
-                    "a spreadsheet has rounded it to scientific notation: save the column as text");
+    /** Returns the origin of the finished row, or null unless it is from an export. */
+    @Nullable
+    ExportOrigin getOrigin() {
+        return origin;
+    }
+
+    NumberParser getNumberParser() {
+        return numberParser;
+    }
+
+    /** Refuses a name that another program has replaced, which would merge or duplicate trucks, carriers or tags. */
+    static void checkNameIsExact(Column column, String text) throws BadValueException {
+        String problem = null;
+        if (SpreadsheetText.isPlaceholder(text)) {
+            problem = "it stands for a missing value: empty the cell, or put ' before it if it is the name";
+        } else if (Character.isDigit(text.charAt(0))
+                && SCIENTIFIC_NUMBER.matcher(text).matches()) {
+            problem = "a spreadsheet has rounded it to scientific notation: save the column as text";
+        } else if (text.endsWith("0") && INTEGER_WITH_POINT.matcher(text).matches()) {
+            problem =
+                    "it was saved as a decimal number, and would be another %s than the integer: save the column as text"
+                            .formatted(column == Column.TRUCK_ID ? "truck" : "name");
         }
-        if (text.endsWith("0") && INTEGER_WITH_POINT.matcher(text).matches()) {
-            throw new BadValueException(
-                    Column.TRUCK_ID.fieldName,
-                    text,
-                    "it was saved as a decimal number, and would be another truck than the integer: save the column as text");
+        if (problem != null) {
+            throw new BadValueException(column.fieldName, text, problem);
         }
     }
 

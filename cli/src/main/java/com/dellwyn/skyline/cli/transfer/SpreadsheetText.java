@@ -1,10 +1,11 @@
 package com.dellwyn.skyline.cli.transfer;
 
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
  * A reversible escape for text cells. A leading apostrophe keeps a spreadsheet from evaluating a cell as a formula or
- * converting it to a number or a date, and keeps the importer from trimming it.
+ * converting it to a number or a date, and keeps the importer from trimming it or refusing it as a placeholder.
  */
 final class SpreadsheetText {
     private static final String FORMULA_PREFIXES = "=+-@\uff1d\uff0b\uff0d\uff20";
@@ -12,7 +13,16 @@ final class SpreadsheetText {
     // A spreadsheet saves such an integer as it was.
     private static final Pattern SHORT_INTEGER = Pattern.compile("0|[1-9][0-9]{0,10}");
 
+    /** What databases, data frames and spreadsheets write in place of a value. */
+    private static final Set<String> PLACEHOLDERS = Set.of(
+            "NULL", "null", "\\N", "NaN", "nan", "<NA>", "#N/A", "#REF!", "#VALUE!", "#NAME?", "#NUM!", "#NULL!",
+            "#DIV/0!");
+
     private SpreadsheetText() {}
+
+    static boolean isPlaceholder(String text) {
+        return PLACEHOLDERS.contains(text);
+    }
 
     static String escapeCell(String text) {
         return needsEscape(text) ? "'" + text : text;
@@ -46,6 +56,7 @@ final class SpreadsheetText {
         }
         String body = text.substring(start);
         return FORMULA_PREFIXES.indexOf(body.charAt(0)) >= 0
+                || isPlaceholder(body)
                 || isPadding(body.charAt(0))
                 || isPadding(body.charAt(body.length() - 1))
                 || (body.charAt(0) <= '9'

@@ -13,17 +13,23 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A truck's tags as one CSV cell: names between commas, semicolons or bars, or a JSON array if a name has one of those. */
 final class TagsText {
     private static final CharMatcher SEPARATORS = CharMatcher.anyOf(",;|");
+    private static final Pattern POSTGRES_ELEMENT =
+            Pattern.compile("\\G(?:^\\{|,) *+(?:\"([^\"\\\\]++)\"|([^,;|\"{}\\\\]++))");
     private static final ObjectReader ARRAY_READER =
             new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
     private TagsText() {}
 
     static String formatCell(List<String> tags) {
-        if (tags.stream().noneMatch(tag -> SEPARATORS.matchesAnyOf(tag) || tag.startsWith("["))) {
+        if (tags.stream()
+                .noneMatch(tag -> SEPARATORS.matchesAnyOf(tag) || tag.startsWith("[") || tag.startsWith("{"))) {
             return String.join("|", tags);
         }
         ArrayNode array = JsonNodeFactory.instance.arrayNode();
@@ -32,6 +38,9 @@ final class TagsText {
     }
 
     static NameList parseCell(String cell) throws BadValueException {
+        if (cell.startsWith("{")) {
+            return parsePostgresArray(cell);
+        }
         if (!cell.startsWith("[")) {
             return NameList.newBuilder()
                     .addAllNames(Splitter.on(SEPARATORS)
@@ -52,6 +61,24 @@ final class TagsText {
         return parseArray(ARRAY_READER
                 .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                 .readTree(parser));
+    }
+
+    /** Reads an array as PostgreSQL writes it, unless a name has a quote, a brace or a backslash. */
+    private static NameList parsePostgresArray(String cell) throws BadValueException {
+        NameList.Builder tags = NameList.newBuilder();
+        Matcher element = POSTGRES_ELEMENT.matcher(cell);
+        int endIndex = 0;
+        for (; element.find(); endIndex = element.end()) {
+            String name = Objects.requireNonNullElse(element.group(1), element.group(2));
+            if (element.group(1) == null) {
+                RowParser.checkNameIsExact(Column.TAGS, name);
+            }
+            tags.addNames(name.strip());
+        }
+        if (!cell.substring(endIndex).equals(endIndex == 0 ? "{}" : "}")) {
+            throw createError(cell);
+        }
+        return tags.build();
     }
 
     private static NameList parseArray(JsonNode array) throws BadValueException {

@@ -181,7 +181,11 @@ final class WindowsIT {
                         .awaitSuccess())
                 .contains("\n300 trucks");
         assertThat(cluster.startCommand("query --offset 3" + query).awaitExit().stderr())
-                .contains("limit is missing");
+                .contains("--offset requires --limit");
+        assertThat(cluster.startCommand("query --order-by score --score-weights price=1" + query)
+                        .awaitExit()
+                        .stderr())
+                .contains("--order-by score requires --limit");
     }
 
     private static Update createTruck(String truckId, int index) {
