@@ -18,7 +18,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 final class FailureMessageIT {
     @Test
     void namesAProxyWithoutHttp2(Distribution distribution) throws IOException {
-        try (var server = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"))) {
+        try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
             Thread.startVirtualThread(() -> refuseRequests(server));
             String url = "http://127.0.0.1:" + server.getLocalPort();
 

@@ -180,9 +180,11 @@ final class RestartIT {
                 .setMaxPendingUpdates(500);
         try (var client = new SkylineClient(options);
                 UpdateWriter writer = client.openWriter()) {
-            for (long timeMs = 1; !isKilled.get(); timeMs++) {
+            long startMs = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
+            for (long number = 1; !isKilled.get(); number++) {
+                long timeMs = startMs + number;
                 Update update = Update.newBuilder()
-                        .setTruckId("K" + (random.nextBoolean() ? timeMs : random.nextLong(timeMs)))
+                        .setTruckId("K" + (random.nextBoolean() ? number : random.nextLong(number)))
                         .setObservedAtMs(timeMs)
                         .setPricePerMile(random.nextInt(5_000) / 1e3)
                         .setRating(random.nextInt(500) / 1e2)
