@@ -454,11 +454,14 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             });
             return;
         }
+        // Only a Restart entry counts the time without a leader toward the expiry of holds.
+        boolean hasDowntime = state.getHolds()
+                .hasUncountedDowntime(comparison.getTimeMs(), state.getAgeMs() + ageMeter.getUnrecordedMs());
         Optional<Restart> restart = getRestarts()
                 .planRestart(
                         state.getSequence(),
                         Incarnations.getIncarnation(term),
-                        hasServed,
+                        hasServed && !hasDowntime,
                         Sequences.deriveBase(environment.views().get().getClusterId(), partition),
                         comparison.getTimeMs());
         // An empty first entry draws the sequence base, which a restored copy would otherwise draw again.

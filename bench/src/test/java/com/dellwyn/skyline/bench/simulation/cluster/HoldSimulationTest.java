@@ -53,6 +53,12 @@ final class HoldSimulationTest {
     }
 
     @Test
+    void outagesWithoutARestartCountTowardTheExpiry() {
+        assertThat(SeedRunner.findViolations(3, 3, simulation -> new Scenario(simulation).runOutages()))
+                .isEmpty();
+    }
+
+    @Test
     void checkRefusesTwoWinnersAnEarlyExpiryAndARevivedId() {
         for (int secondIndex = 0; secondIndex < 2; secondIndex++) {
             HoldHistory history = new HoldHistory();
@@ -147,6 +153,27 @@ final class HoldSimulationTest {
             assertThat(isHeld(1)).isFalse();
             assertThat(isHeld(2)).isTrue();
             assertThat(violations.getDescriptions()).isEmpty();
+        }
+
+        /** Repeats the outage, so that nodes which have led before lead again. */
+        void runOutages() {
+            var _ = holdAndWait(0, 600_000);
+            for (int round = 0; round < 4; round++) {
+                var _ = holdAndWait(1, 15_000);
+                for (SimulatedMachine from : cluster.machines) {
+                    cluster.machines.stream()
+                            .filter(to -> to != from)
+                            .forEach(to -> cluster.network.blockLink(from.getNodeId(), to.getNodeId()));
+                }
+                simulation.runFor(Duration.ofSeconds(25));
+                cluster.network.healLinks();
+                simulation.requireWithin(
+                        TIMEOUT, "recovery", () -> cluster.testAllNodes(ClusterNode::isReady) ? null : "not ready");
+                simulation.runFor(Duration.ofSeconds(2));
+
+                assertThat(isHeld(1)).isFalse();
+                assertThat(isHeld(0)).isTrue();
+            }
         }
 
         /** Returns the time of the acknowledgement. */

@@ -58,6 +58,11 @@ public final class Holds {
         return deadlines.isEmpty() ? Long.MAX_VALUE : deadlines.getFirst().ageMs();
     }
 
+    /** Returns whether a {@code Restart} entry with {@code timeMs} and {@code ageMs} would advance the end of a hold. */
+    public boolean hasUncountedDowntime(long timeMs, long ageMs) {
+        return !deadlines.isEmpty() && computeDowntimeMs(timeMs - ageMs) > 0;
+    }
+
     /** Returns what the next owner of {@code truckIds} needs beside their rows. */
     public List<EndedHoldIds> copyEndedIds(List<ByteString> truckIds) {
         return endedHolds.copyTrucks(truckIds, state.getAgeMs());
@@ -74,8 +79,8 @@ public final class Holds {
             return;
         }
         long offsetMs = command.getTimeMs() - effects.ageMs;
-        // The age stands still while all replicas are down. Only then does a clock count, so a step of it ends no hold.
-        long downtimeMs = offsetMs - clockOffsetMs.orElse(offsetMs) - ClockRules.MAX_CLOCK_ERROR_MS;
+        // The age stands still without a leader. A clock counts only for a new leader, so a step of it ends no hold.
+        long downtimeMs = computeDowntimeMs(offsetMs);
         if (command.hasRestart() && downtimeMs > 0) {
             advanceEnds(downtimeMs);
         }
@@ -209,6 +214,11 @@ public final class Holds {
                     effects);
         }
         return null;
+    }
+
+    /** Returns a lower bound of the time since the last entry that the age lacks. {@code offsetMs} is the time minus the age. */
+    private long computeDowntimeMs(long offsetMs) {
+        return offsetMs - clockOffsetMs.orElse(offsetMs) - ClockRules.MAX_CLOCK_ERROR_MS;
     }
 
     /** The age is rounded down to a millisecond. */
