@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.api.json;
 
 import com.dellwyn.skyline.api.NameList;
+import com.dellwyn.skyline.api.Update;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
@@ -113,6 +114,17 @@ public final class JsonReader {
     public static <B extends Message.Builder> B mergeObject(JsonNode node, B builder) {
         mergeObject(node, builder, "");
         return builder;
+    }
+
+    /** Like {@link #mergeObject}, but refuses an empty list of fixes, which protobuf cannot distinguish from an absent one. */
+    public static Update.Builder readUpdate(JsonNode node) {
+        Update.Builder update = mergeObject(node, Update.newBuilder());
+        if (node.hasNonNull("fixes") && update.getFixesCount() == 0 && !update.getRemove()) {
+            throw Status.INVALID_ARGUMENT
+                    .withDescription("fixes has 0 entries, but must have 1 to 32")
+                    .asRuntimeException();
+        }
+        return update;
     }
 
     private static void mergeObject(JsonNode node, Message.Builder builder, String path) {

@@ -24,12 +24,12 @@ final class ChangeEncoder {
 
     private ChangeEncoder() {}
 
-    /** Returns the change of an exported truck. Its version, partition and sequence are 0. */
+    /** Returns the change of an exported truck, with the fields that the feed would give it. Its version, partition and sequence are 0. */
     static Change convertExportedTruck(Update update) {
-        Truck.Builder truck = Truck.newBuilder();
+        Truck.Builder truck = Truck.newBuilder().setAvailable(true);
         update.getAllFields().forEach((field, value) -> {
             FieldDescriptor target = Truck.getDescriptor().findFieldByName(field.getName());
-            if (target != null) {
+            if (target != null && !value.equals("") && !value.equals(NameList.getDefaultInstance())) {
                 truck.setField(target, value);
             }
         });

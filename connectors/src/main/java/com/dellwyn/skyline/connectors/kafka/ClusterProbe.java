@@ -7,7 +7,6 @@ import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.client.UpdateWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +42,7 @@ final class ClusterProbe {
         if (pendingResult.isDone()) {
             pendingResult = null;
         }
-        if (error.getCode().equals("PERMISSION_DENIED") || error.getCode().equals("UNAUTHENTICATED")) {
-            throw new ConnectException("the cluster refuses skyline.token: " + error.getMessage());
-        }
+        ConnectionSettings.checkTokenAccepted(error.getCode(), error.getMessage());
         return error.getMessage().contains("source_position.position is -1");
     }
 }

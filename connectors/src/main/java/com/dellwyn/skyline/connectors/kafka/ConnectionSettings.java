@@ -13,6 +13,7 @@ import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.types.Password;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
 /** The settings with which both connectors reach a cluster. */
@@ -57,6 +58,13 @@ final class ConnectionSettings {
                 .setCaCertificate(caFile == null ? null : Path.of(caFile))
                 .setToken(token == null ? null : token.value().strip())
                 .setTimeout(timeout));
+    }
+
+    /** Fails the task if the error {@code code} refuses its token. */
+    static void checkTokenAccepted(String code, @Nullable String message) {
+        if (code.equals("PERMISSION_DENIED") || code.equals("UNAUTHENTICATED")) {
+            throw new ConnectException("the cluster refuses skyline.token: " + message);
+        }
     }
 
     private static void validateUrls(String name, @Nullable Object value) {

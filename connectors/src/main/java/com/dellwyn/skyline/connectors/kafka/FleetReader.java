@@ -63,9 +63,8 @@ final class FleetReader {
             return createRecords(page.getChangesList(), page.getThroughList());
         } catch (StatusRuntimeException e) {
             closeExport();
+            ConnectionSettings.checkTokenAccepted(e.getStatus().getCode().name(), e.getMessage());
             switch (e.getStatus().getCode()) {
-                case PERMISSION_DENIED, UNAUTHENTICATED ->
-                    throw new ConnectException("the cluster refuses skyline.token: " + e.getMessage());
                 case OUT_OF_RANGE, INVALID_ARGUMENT ->
                     throw new ConnectException("the feed cannot continue at this connector's offset. The connector was"
                             + " further behind than policy.feed_retention_seconds, or the cluster was restored. To publish"

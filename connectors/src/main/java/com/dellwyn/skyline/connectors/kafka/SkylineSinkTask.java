@@ -1,12 +1,12 @@
 package com.dellwyn.skyline.connectors.kafka;
 
+import com.dellwyn.skyline.api.CarrierRefusals;
 import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.SourcePosition;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.client.UpdateWriter;
-import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -204,25 +203,23 @@ public final class SkylineSinkTask extends SinkTask {
     private void handleResults(List<Result> batch) {
         results.drainTo(batch);
         pendingCount -= batch.size();
-        var acceptsUpdates = Suppliers.memoize(probe::acceptsUpdates);
         for (Result result : batch) {
             Submission submission = result.submission;
             if (result.result.hasError()) {
-                handleError(submission, result.result.getError(), acceptsUpdates::get);
+                handleError(submission, result.result.getError());
             } else {
                 submission.progress.markFinished(submission.record.originalKafkaOffset());
             }
         }
     }
 
-    /** PERMISSION_DENIED refuses another carrier's truck, and a token that may not write. Only the second fails the probe. */
-    private void handleError(Submission submission, Error error, BooleanSupplier acceptsUpdates) {
+    private void handleError(Submission submission, Error error) {
         String code = error.getCode();
-        if (code.equals("INVALID_ARGUMENT") || (code.equals("PERMISSION_DENIED") && acceptsUpdates.getAsBoolean())) {
+        if (code.equals("INVALID_ARGUMENT")
+                || (code.equals("PERMISSION_DENIED") && CarrierRefusals.refusesOneUpdate(error.getMessage()))) {
             reportBadRecord(submission.record, submission.progress, new DataException(error.getMessage()));
-        } else if (code.equals("UNAUTHENTICATED")) {
-            throw new ConnectException("the cluster refuses skyline.token: " + error.getMessage());
         } else {
+            ConnectionSettings.checkTokenAccepted(code, error.getMessage());
             warnOfRetry(code + ": " + error.getMessage());
             submitUpdate(submission);
         }

@@ -55,8 +55,11 @@ final class UpdateDecoder {
         try {
             if (value == null) {
                 update.setRemove(true);
-            } else {
+            } else if (value instanceof Struct) {
+                // Some schemas have no absent list, so an empty one keeps the stored fixes.
                 JsonReader.mergeObject(convertToTree(value), update);
+            } else {
+                update = JsonReader.readUpdate(convertToTree(value));
             }
         } catch (StatusRuntimeException e) {
             throw new DataException(e.getStatus().getDescription());

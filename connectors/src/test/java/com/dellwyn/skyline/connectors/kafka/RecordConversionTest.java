@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.NameList;
+import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
 import java.time.Instant;
 import java.util.Date;
@@ -86,6 +87,25 @@ final class RecordConversionTest {
         assertThatThrownBy(() -> decodeUpdate("T7", Map.of("price", 2)))
                 .isInstanceOf(DataException.class)
                 .hasMessageContaining("price is an unknown field");
+    }
+
+    @Test
+    void emptyListOfFixesIsRefusedAsOverHttp() {
+        assertThatThrownBy(() -> decodeUpdate("T7", "{\"rating\": 4, \"fixes\": []}"))
+                .isInstanceOf(DataException.class)
+                .hasMessageContaining("fixes has 0 entries");
+    }
+
+    @Test
+    void exportedTruckHasTheDefaultsOfTheFeed() {
+        Update.Builder exported =
+                Update.newBuilder().setTruckId("T7").setEquipment("").setCarrierId("");
+
+        assertThat(ChangeEncoder.convertExportedTruck(
+                                exported.setTags(NameList.getDefaultInstance()).build())
+                        .getTruck())
+                .isEqualTo(
+                        Truck.newBuilder().setTruckId("T7").setAvailable(true).build());
     }
 
     @Test

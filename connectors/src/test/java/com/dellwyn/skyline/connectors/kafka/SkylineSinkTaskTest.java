@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.dellwyn.skyline.api.CarrierRefusals;
 import com.dellwyn.skyline.api.SourcePosition;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
@@ -39,6 +40,7 @@ final class SkylineSinkTaskTest {
 
     private final List<Update> appliedUpdates = new CopyOnWriteArrayList<>();
     private final Set<String> unavailableIds = ConcurrentHashMap.newKeySet();
+    private volatile String denialMessage = CarrierRefusals.describeOtherCarrier("acme");
     private volatile String probeMessage = "source_position.position is -1, but must be at least 0";
 
     @AutoClose
@@ -52,6 +54,8 @@ final class SkylineSinkTaskTest {
                     result.getErrorBuilder().setCode("INVALID_ARGUMENT").setMessage(probeMessage);
                 } else if (unavailableIds.contains(update.getTruckId())) {
                     result.getErrorBuilder().setCode("UNAVAILABLE");
+                } else if (update.getTruckId().startsWith("denied")) {
+                    result.getErrorBuilder().setCode("PERMISSION_DENIED").setMessage(denialMessage);
                 } else {
                     appliedUpdates.add(update);
                 }
@@ -119,6 +123,23 @@ final class SkylineSinkTaskTest {
                 .isInstanceOf(RetriableException.class)
                 .hasMessageContaining("not finalized");
         assertThat(task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(1)))).isEmpty();
+    }
+
+    /** The gateway accepts the probe, as another gateway would. */
+    @Test
+    void deniedCallerFailsTheTaskAndOnlyADeniedUpdateIsSkipped() {
+        properties.put("errors.tolerance", "all");
+        startTask();
+        task.put(List.of(createRecord(0, "denied-update", null)));
+        await().until(() -> findCommittedOffset() == 1);
+
+        denialMessage = "the Host header names no address of this node";
+        task.put(List.of(createRecord(1, "denied-caller", null)));
+
+        await().untilAsserted(() -> {
+            assertThat(findCommittedOffset()).isEqualTo(1);
+            assertThatThrownBy(() -> task.put(List.of())).hasMessageContaining("refuses skyline.token");
+        });
     }
 
     /** The writer never times out. */

@@ -153,19 +153,10 @@ final class UpdateBatch {
                                         + update.path("tags").size())
                         + Character.BYTES * textLength);
         try {
-            decoded.addUpdates(decodeUpdate(update));
+            decoded.addUpdates(JsonReader.readUpdate(update));
         } catch (StatusRuntimeException e) {
             addError(index, truckId, e);
         }
-    }
-
-    private static Update.Builder decodeUpdate(JsonNode json) {
-        Update.Builder update = JsonReader.mergeObject(json, Update.newBuilder());
-        // Protobuf cannot distinguish an empty list from an absent one.
-        if (json.hasNonNull("fixes") && update.getFixesCount() == 0 && !update.getRemove()) {
-            throw Statuses.createInvalidArgument("fixes has 0 entries, but must have 1 to 32");
-        }
-        return update;
     }
 
     private void addError(int index, String truckId, StatusRuntimeException failure) {

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.router;
 
+import com.dellwyn.skyline.api.CarrierRefusals;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -26,8 +27,7 @@ public final class CarrierUpdates {
         for (FieldDescriptor field : request.getUpdates(index).getAllFields().keySet()) {
             if (!ALLOWED_FIELDS.contains(field.getName())) {
                 throw Status.PERMISSION_DENIED
-                        .withDescription("%s is set, but the scope carrier allows only %s"
-                                .formatted(field.getName(), ALLOWED_FIELDS))
+                        .withDescription(CarrierRefusals.describeForbiddenField(field.getName(), ALLOWED_FIELDS))
                         .asRuntimeException();
             }
         }
@@ -39,7 +39,6 @@ public final class CarrierUpdates {
     /** It does not tell an absent truck from that of another carrier. */
     static Status describeRefusal(FieldUpdate update) {
         return Status.PERMISSION_DENIED.withDescription(
-                "truck_id names no truck with the token's carrier_id, which is \"%s\""
-                        .formatted(update.getRequiredCarrierId()));
+                CarrierRefusals.describeOtherCarrier(update.getRequiredCarrierId()));
     }
 }
