@@ -250,7 +250,10 @@ final class TransferFuzzTest {
     private static byte[] exportFleet(FileFormat format, List<Update> fleet) throws IOException {
         var output = new ByteArrayOutputStream();
         new FleetWriter(format, output)
-                .writePage(ExportPage.newBuilder().addAllTrucks(fleet).build());
+                .writePage(ExportPage.newBuilder()
+                        .addAllTrucks(fleet)
+                        .setTotalTruckCount(fleet.size())
+                        .build());
         return output.toByteArray();
     }
 
