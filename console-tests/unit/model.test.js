@@ -7,7 +7,7 @@ import {
   formatProbability,
   sortRows,
 } from "../../server/src/main/resources/console/model/columns.js";
-import { describeVerdict } from "../../server/src/main/resources/console/model/exclusion.js";
+import { describeRivals, describeVerdict } from "../../server/src/main/resources/console/model/exclusion.js";
 import {
   EARTH_RADIUS_MILES,
   RADIANS_PER_DEGREE,
@@ -74,6 +74,16 @@ test("only certain outcomes are shown as 0 or 1", () => {
 
 test("an age uses its largest whole unit, and is never negative", () => {
   assert.deepEqual([-5000, 59_999, 60_000, 7_200_000, 9e7].map(formatAge), ["0 s", "59 s", "1 min", "2 h", "1 d"]);
+});
+
+test("the note on rivals claims nothing beyond the radius of a filtered query", () => {
+  const explanation = { ...createExplanation([1, 0, 1]), rivals: [], exclusions: [] };
+  const query = { pickup: { lat: 0, lon: 0 }, threshold: 0.5, max_distance_miles: 50 };
+  assert.equal(describeRivals(explanation, query), "No truck beats it.");
+  assert.equal(
+    describeRivals(explanation, { ...query, equipment: "reefer" }),
+    "No truck with this equipment beats it from within the radius.",
+  );
 });
 
 test("a verdict names every exclusion", () => {

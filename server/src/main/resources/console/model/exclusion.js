@@ -50,15 +50,17 @@ export function describeRivals({ rivals, rival_count, exclusions }, query) {
   if (isExcludedByFilter(exclusions)) {
     return "It is not compared with the trucks of this query, because a filter excludes it.";
   }
-  if (rivals.length === 0 && LIST_NAMES.some((name) => name in query)) {
-    return "No truck that matches the filters beats it.";
-  }
+  const hasList = LIST_NAMES.some((name) => name in query);
+  // The zone of such a query may have no trucks beyond the radius.
+  const omitsDistantRivals = query.max_distance_miles !== undefined && (hasList || Boolean(query.equipment));
   if (rivals.length === 0) {
-    return query.equipment ? "No truck with this equipment beats it." : "No truck beats it.";
+    const filter = hasList ? " that matches the filters" : query.equipment ? " with this equipment" : "";
+    return `No truck${filter} beats it${omitsDistantRivals ? " from within the radius" : ""}.`;
   }
   const cap =
     rival_count > rivals.length ? `These are the ${rivals.length} most likely of ${formatInteger(rival_count)}. ` : "";
-  return `${cap}A truck that another rival beats with certainty changes nothing, and may be left out.`;
+  const distant = omitsDistantRivals ? ", or beyond the radius," : "";
+  return `${cap}A truck that another rival beats with certainty${distant} changes nothing, and may be left out.`;
 }
 
 /** @param {string[]} exclusions */

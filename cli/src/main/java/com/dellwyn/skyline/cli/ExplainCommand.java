@@ -73,12 +73,15 @@ final class ExplainCommand extends ClientCommand {
             out.println("It is not compared with the trucks of this query, because " + reason + stale + ".");
             return;
         }
+        boolean hasList = request.hasRequireTags() || request.hasOnlyCarriers() || request.hasExcludeCarriers();
+        // The zone of such a query may have no trucks beyond the radius.
+        boolean omitsDistantRivals = request.hasMaxDistanceMiles()
+                && (hasList || !request.getEquipment().isEmpty());
         if (response.getRivalsCount() == 0) {
-            boolean hasList = request.hasRequireTags() || request.hasOnlyCarriers() || request.hasExcludeCarriers();
             String subject = hasList
                     ? "No truck that matches the filters"
                     : request.getEquipment().isEmpty() ? "No truck" : "No truck with this equipment";
-            out.println(subject + " beats it" + stale + ".");
+            out.println(subject + " beats it" + (omitsDistantRivals ? " from within the radius" : "") + stale + ".");
             return;
         }
         out.println("Trucks that beat it, the most likely first" + stale + ":");
@@ -88,8 +91,8 @@ final class ExplainCommand extends ClientCommand {
                 .toList();
         AnswerTable.formatMembers(rivals, "P(BEATS IT)").forEach(out::println);
         out.printf(
-                "%,d of %,d shown. Trucks that another rival beats with certainty change no probability, and may not be counted.%n",
-                rivals.size(), response.getRivalCount());
+                "%,d of %,d shown. Trucks that another rival beats with certainty%s change no probability, and may not be counted.%n",
+                rivals.size(), response.getRivalCount(), omitsDistantRivals ? ", or beyond the radius," : "");
     }
 
     private static Member toMember(Truck truck, double probability, double distanceMiles) {

@@ -64,6 +64,9 @@ final class CommandsIT {
         assertThat(cluster.startCommand("explain T4 --equipment dry_van" + QUERY, minCut)
                         .awaitSuccess())
                 .contains("No truck with this equipment beats it");
+        assertThat(cluster.startCommand("explain T4 --equipment dry_van --max-distance-miles 100" + QUERY, minCut)
+                        .awaitSuccess())
+                .contains("No truck with this equipment beats it from within the radius");
     }
 
     @Test
