@@ -70,6 +70,11 @@ public final class CoordinatorRole implements AutoCloseable {
                 .toList();
     }
 
+    /** See {@link ZoneRegistry#listStuckZones}. */
+    public List<String> listStuckZones() {
+        return zones.listStuckZones();
+    }
+
     /** See {@link ZoneRegistry#tryLoadZones}. */
     public boolean tryLoadZones(List<ZoneKey> keys) {
         return zones.tryLoadZones(keys);
@@ -95,6 +100,7 @@ public final class CoordinatorRole implements AutoCloseable {
     }
 
     private void runMaintenance() {
+        zones.checkProgress(MAINTENANCE_INTERVAL);
         streams.removeIf(AnswerStream::releaseIfEnded);
         ClusterView view = services.views().get();
         zones.reconcile(view);

@@ -14,6 +14,7 @@ import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,12 +29,21 @@ import org.slf4j.LoggerFactory;
 final class ZoneActor {
     private static final Logger LOG = LoggerFactory.getLogger(ZoneActor.class);
 
+    /** A task that has run for this long is logged and reported. For a load, the age is {@link #TASK_TIMEOUT}. */
+    private static final Duration STUCK_AGE = Duration.ofSeconds(10);
+
+    /** After these, the zone is loaded again. A load is one task, and takes far longer than a tick. */
+    private static final Duration TASK_TIMEOUT = Duration.ofMinutes(1);
+
+    private static final Duration LOADING_TIMEOUT = Duration.ofMinutes(10);
+
     private final ZoneKey key;
     private final ZoneServices services;
     private final ZoneMeter meter;
     private final ZoneLifecycle.Shared shared;
     private final Executor executor = new SerialExecutor(this::executeSerialStep);
 
+    private final TaskWatchdog watchdog = new TaskWatchdog();
     private final Timer tickTimer;
     private final Timer commandTimer;
     private final AtomicBoolean isTickQueued = new AtomicBoolean();
@@ -45,6 +55,9 @@ final class ZoneActor {
 
     private volatile boolean hasFailed;
     private volatile long tickRequestNs;
+
+    /** Whether the current task began while the zone was loading. The zone becomes live before that task ends. */
+    private volatile boolean isLoadingTask;
 
     ZoneActor(ZoneKey key, ZoneLifecycle.Shared shared) {
         this.key = key;
@@ -91,9 +104,38 @@ final class ZoneActor {
         return lifecycle.lacksMemory();
     }
 
-    /** Returns whether a task threw. The zone's state is then unknown, so it publishes nothing more. */
+    /** Returns whether a task threw or timed out. The zone's state is then unknown, so it publishes nothing more. */
     boolean hasFailed() {
         return hasFailed;
+    }
+
+    /** Returns whether the current task has run for too long, which may also be so after {@link #stop}. */
+    boolean isStuck() {
+        return watchdog.getAge().compareTo(isLoadingTask ? TASK_TIMEOUT : STUCK_AGE) >= 0;
+    }
+
+    /** Logs a task that has become stuck, and fails the zone if it has timed out. One timer calls this after each {@code interval}. */
+    void checkProgress(Duration interval) {
+        boolean wasStuck = isStuck();
+        watchdog.addAge(interval);
+        Duration age = watchdog.getAge();
+        if (!hasFailed && age.compareTo(isLoadingTask ? LOADING_TIMEOUT : TASK_TIMEOUT) >= 0) {
+            LOG.error(
+                    "Zone {} will be rebuilt, because a task has not ended in {} s:{}",
+                    ZoneKeys.formatName(key),
+                    age.toSeconds(),
+                    watchdog.formatStacks());
+            hasFailed = true;
+            watchdog.abortTasks();
+            // The stop waits for the task, and batches would pile up meanwhile.
+            lifecycle.feed.unsubscribe();
+        } else if (!wasStuck && isStuck()) {
+            LOG.warn(
+                    "A task of zone {} has not ended in {} s:{}",
+                    ZoneKeys.formatName(key),
+                    age.toSeconds(),
+                    watchdog.formatStacks());
+        }
     }
 
     /** Queues a tick, unless the zone is live and closed epochs have recently done so. */
@@ -144,7 +186,8 @@ final class ZoneActor {
                 shared,
                 new ZoneLifecycle.Threads(
                         task -> submit(commandTimer, guard.apply(task)),
-                        new PoolParallelism(this::executeOnPool, services.runtime()::getMonotonicNs),
+                        watchdog.guardSteps(
+                                new PoolParallelism(this::executeOnPool, services.runtime()::getMonotonicNs)),
                         this::queueTick));
     }
 
@@ -214,7 +257,8 @@ final class ZoneActor {
     private void runUnlessEnded(Runnable task) {
         try {
             if (!hasFailed && getState() != ZoneState.STOPPED) {
-                task.run();
+                isLoadingTask = getState() == ZoneState.LOADING;
+                watchdog.runTask(task);
             }
         } catch (RuntimeException | Error e) {
             hasFailed = true;

@@ -7,6 +7,8 @@ import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.coordinator.answer.QueryBudget;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The zones of one coordinator. A zone starts at its first use, and stays warm while it is assigned. Thread-safe. */
@@ -44,6 +47,9 @@ final class ZoneRegistry {
     private final ZoneServices services;
     private final ZoneLifecycle.Shared shared;
     private final Map<ZoneKey, Entry> entries = new LinkedHashMap<>();
+
+    /** The stopped zones whose stuck tasks still hold a thread. */
+    private final List<ZoneActor> stuckZones = new ArrayList<>();
 
     private static final class Entry {
         final ZoneActor actor;
@@ -121,6 +127,22 @@ final class ZoneRegistry {
         return areLoaded;
     }
 
+    /** See {@link ZoneActor#checkProgress}. */
+    synchronized void checkProgress(Duration interval) {
+        stuckZones.removeIf(actor -> !actor.isStuck());
+        stuckZones.forEach(actor -> actor.checkProgress(interval));
+        entries.values().forEach(entry -> entry.actor.checkProgress(interval));
+    }
+
+    /** Returns the name of each zone that has a stuck task, whether or not it has been replaced. */
+    synchronized List<String> listStuckZones() {
+        return Stream.concat(stuckZones.stream(), listZones().stream())
+                .filter(ZoneActor::isStuck)
+                .map(actor -> ZoneKeys.formatName(actor.getKey()))
+                .distinct()
+                .toList();
+    }
+
     /** Starts the zones that control is warming, and stops those that failed or are no longer needed. */
     synchronized void reconcile(ClusterView view) {
         view.getWarmingZones(services.nodeId()).forEach(key -> releaseZone(acquireZone(key)));
@@ -142,6 +164,9 @@ final class ZoneRegistry {
     private void stopZone(Entry entry) {
         entries.remove(entry.actor.getKey());
         entry.actor.stop();
+        if (entry.actor.isStuck()) {
+            stuckZones.add(entry.actor);
+        }
     }
 
     /** Returns whether a zone that is in use needs the memory of the idle ones. */

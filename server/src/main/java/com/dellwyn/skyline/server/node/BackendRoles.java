@@ -192,6 +192,11 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
     }
 
     @Override
+    public List<String> listStuckZones() {
+        return coordinatorRole == null ? List.of() : coordinatorRole.listStuckZones();
+    }
+
+    @Override
     public boolean tryLoadZones(List<ZoneKey> zones) {
         return coordinatorRole == null || coordinatorRole.tryLoadZones(zones);
     }

@@ -367,6 +367,7 @@ public final class ControlAgent implements AutoCloseable {
                 .addAllReplicas(replicaReports)
                 .addAllPartitionLoads(roles.getPartitionLoads())
                 .addAllZoneLoads(roles.getZoneLoads())
+                .addAllStuckZones(roles.listStuckZones())
                 .setWarmingUp(roles.isWarmingUp())
                 .mergeFrom(cpu.measureUsage())
                 .setOverloaded(roles.isOverloaded())

@@ -114,6 +114,13 @@ public final class StatusBuilder {
                         "Some queries wait or are refused, because node %d has no memory for their zones. Raise its heap_mb or add nodes."
                                 .formatted(report.getMember().getNodeId())));
         observation.getLiveReports().stream()
+                .filter(report -> report.getStuckZonesCount() > 0)
+                .forEachOrdered(report -> status.addProblems(
+                        "A tick of the zones %s on node %d does not end, so their answers are stale until they are rebuilt. Its log has the stack. Restart the node if this lasts."
+                                .formatted(
+                                        report.getStuckZonesList(),
+                                        report.getMember().getNodeId())));
+        observation.getLiveReports().stream()
                 .map(report -> report.getClock().getProblem())
                 .filter(problem -> !problem.isEmpty())
                 .forEachOrdered(status::addProblems);

@@ -40,6 +40,9 @@ public interface LocalRoles {
 
     List<ZoneLoad> getZoneLoads();
 
+    /** Returns the names of the zones with a task that does not end. */
+    List<String> listStuckZones();
+
     /** Starts those of {@code zones} that no node serves, and returns whether all of them keep up. */
     boolean tryLoadZones(List<ZoneKey> zones);
 

@@ -46,7 +46,18 @@ final class StatusBuilderTest {
                 .contains("Node 2 was much slower");
     }
 
+    @Test
+    void stuckZoneIsAProblem() {
+        NodeReport report = NodeReport.newBuilder().addStuckZones("0:north").build();
+
+        assertThat(listProblems(COORDINATOR_NODE, report)).anyMatch(problem -> problem.contains("[0:north] on node 2"));
+    }
+
     private static List<String> listProblems(Member secondMember) {
+        return listProblems(secondMember, NodeReport.getDefaultInstance());
+    }
+
+    private static List<String> listProblems(Member secondMember, NodeReport template) {
         ClusterState state = Planner.createInitialState("test", List.of(STORAGE_NODE, COORDINATOR_NODE), List.of(1), 1)
                 .orElseThrow()
                 .toBuilder()
@@ -55,7 +66,7 @@ final class StatusBuilderTest {
         List<ReceivedReport> reports = state.getMembersList().stream()
                 .filter(member -> !member.getDown())
                 .map(member -> new ReceivedReport(
-                        NodeReport.newBuilder().setMember(member).build(), 0, 0))
+                        template.toBuilder().setMember(member).build(), 0, 0))
                 .toList();
         return StatusBuilder.buildStatus(state, new Observation(0, 0, 2, reports))
                 .getProblemsList();
