@@ -77,7 +77,14 @@ test("an age uses its largest whole unit, and is never negative", () => {
 });
 
 test("the note on rivals claims nothing beyond the radius of a filtered query", () => {
-  const explanation = { ...createExplanation([1, 0, 1]), rivals: [], exclusions: [] };
+  const explanation = {
+    ...createExplanation([1, 0, 1]),
+    cut: [],
+    in_answer: true,
+    rivals: [],
+    rival_count: 0,
+    exclusions: [],
+  };
   const query = { pickup: { lat: 0, lon: 0 }, threshold: 0.5, max_distance_miles: 50 };
   assert.equal(describeRivals(explanation, query), "No truck beats it.");
   assert.equal(

@@ -2,11 +2,10 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,17 +71,21 @@ final class TaskWatchdog {
         isAborted = true;
     }
 
-    /** Returns the stacks of the current task's thread and of its workers. */
-    String formatStacks() {
-        return Stream.concat(
+    /** Returns an exception for the log, which has a suppressed one with the stack of the current task's thread and of each worker. */
+    TimeoutException captureStacks() {
+        TimeoutException result = new TimeoutException("the task's threads follow");
+        result.setStackTrace(new StackTraceElement[0]);
+        Stream.concat(
                         Stream.ofNullable(runningTask).map(task -> task.thread),
                         IntStream.range(0, workerThreads.length()).mapToObj(workerThreads::get))
                 .filter(Objects::nonNull)
                 .distinct()
-                .map(thread -> Arrays.stream(thread.getStackTrace())
-                        .map(frame -> "\n\tat " + frame)
-                        .collect(Collectors.joining("", "\n" + thread.getName(), "")))
-                .collect(Collectors.joining());
+                .forEach(thread -> {
+                    TimeoutException stack = new TimeoutException(thread.getName());
+                    stack.setStackTrace(thread.getStackTrace());
+                    result.addSuppressed(stack);
+                });
+        return result;
     }
 
     private void requireNotAborted() {

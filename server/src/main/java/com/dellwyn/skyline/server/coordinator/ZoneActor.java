@@ -121,20 +121,20 @@ final class ZoneActor {
         Duration age = watchdog.getAge();
         if (!hasFailed && age.compareTo(isLoadingTask ? LOADING_TIMEOUT : TASK_TIMEOUT) >= 0) {
             LOG.error(
-                    "Zone {} will be rebuilt, because a task has not ended in {} s:{}",
+                    "Zone {} will be rebuilt, because a task has not ended in {} s",
                     ZoneKeys.formatName(key),
                     age.toSeconds(),
-                    watchdog.formatStacks());
+                    watchdog.captureStacks());
             hasFailed = true;
             watchdog.abortTasks();
             // The stop waits for the task, and batches would pile up meanwhile.
             lifecycle.feed.unsubscribe();
         } else if (!wasStuck && isStuck()) {
             LOG.warn(
-                    "A task of zone {} has not ended in {} s:{}",
+                    "A task of zone {} has not ended in {} s",
                     ZoneKeys.formatName(key),
                     age.toSeconds(),
-                    watchdog.formatStacks());
+                    watchdog.captureStacks());
         }
     }
 

@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.memory.HeapProbe;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import com.google.common.base.Throwables;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ final class StuckZoneTest {
         Parallelism parallelism = watchdog.guardSteps(Parallelism.NONE);
         List<String> stacks = new ArrayList<>();
         Runnable runStep = () -> parallelism.runAll(2, _ -> {
-            stacks.add(watchdog.formatStacks());
+            stacks.add(Throwables.getStackTraceAsString(watchdog.captureStacks()));
             watchdog.abortTasks();
         });
 
