@@ -6,6 +6,8 @@ import {
   BROWSER_NAMES,
   TIMEOUT_MS,
   VIEWPORT,
+  clickTwice,
+  getBounds,
   launchBrowser,
   readRows,
   waitForText,
@@ -96,6 +98,7 @@ function defineTests(browserName) {
     await addLoad(page, "Near");
     await addLoad(page, MARKUP_NAME);
     await page.selectOption("#order_by", "Price");
+    await page.click("#save-load");
     await waitForCards(page, nearCard, cheapCard);
   });
 
@@ -143,6 +146,7 @@ function defineTests(browserName) {
     await page.selectOption("#order_by", "Weights");
     await page.fill("#weight_distance", "0.1");
     await page.press("#weight_distance", "Enter");
+    await page.click("#save-load");
     await waitForCards(page, nearCard, [MARKUP_NAME, "Live", "T59", "T58", "T57", "60 trucks, by score"]);
     await waitUntilEqual(async () => (await readRows(page))[0].slice(0, 3), ["T59", "5.252", "1.590"]);
     await page.fill("#weight_distance", "");
@@ -150,6 +154,7 @@ function defineTests(browserName) {
     await page.press("#weight_price", "Enter");
     await waitForText(page, "#banner", /^Invalid query: A score needs at least one weight/);
     await page.selectOption("#order_by", "Hours");
+    await page.press("#save-load", "Enter");
     await waitForCards(page, nearCard, [MARKUP_NAME, "Live", "T59", "T58", "T57", "60 trucks, by hours"]);
   });
 
@@ -170,12 +175,40 @@ function defineTests(browserName) {
     await waitForCards(page, nearCard, cheapCard);
   });
 
-  test("lets a link change no load, and undoes an edit with Back", async () => {
+  test("changes no load by the form, the map, Back or Add load", async () => {
     await page.fill("#max_price_per_mile", "1.01");
     await page.press("#max_price_per_mile", "Enter");
-    await waitForCards(page, nearCard, [MARKUP_NAME, "Live", "T0", "T1", "2 trucks, by price"]);
+    await page.press("#pickup", "ArrowRight");
+    await waitForText(page, "#answer-summary", /^2 trucks for 41.88\d*, (?!-87.63 )/);
+    await addLoad(page, "Cheap");
+    const addedCard = ["Cheap", "Live", "T0", "T1", "2 trucks, by price"];
+    await waitForCards(page, nearCard, cheapCard, addedCard);
     await page.evaluate(() => history.back());
-    await waitForCards(page, nearCard, cheapCard);
+    await waitForText(page, "#save-load", /^Save to “<b>Steel/);
+    await waitForCards(page, nearCard, cheapCard, addedCard);
+    await page.getByRole("button", { name: MARKUP_NAME, exact: true }).click();
+    await waitForText(page, "#answer-summary", /^Best 20 of 60 trucks for 41.88, -87.63 /);
+    await page.locator("#save-load").waitFor({ state: "hidden" });
+  });
+
+  test("removes one load on a double click", async () => {
+    const removeButton = page.getByRole("button", { name: "Remove Near" });
+    assert.equal(await clickTwice(removeButton, () => waitForCards(page, cheapCard)), "×");
+    await page.reload();
+    await waitForCards(page, cheapCard);
+  });
+
+  test("fits five cards in a width of 1280", async () => {
+    await page.setViewportSize({ width: 1280, height: 720 });
+    for (const name of ["Third", "Fourth", "Fifth"]) {
+      await addLoad(page, name);
+    }
+    await waitForText(page, ".load:last-child .load-name", /^Fifth$/);
+    const [first, last] = [await getBounds(page, ".load:first-child"), await getBounds(page, ".load:last-child")];
+    assert.ok(first.x >= 0 && last.x + last.width <= 1280);
+  });
+
+  test("lets a link change no load", async () => {
     await page.goto(`${cluster.url}/#lat=44&lon=-87.63&order_by=hours_left&limit=5`);
     await waitForText(page, "#answer-summary", /^Best 5 of 60 trucks for 44, /);
     assert.equal(await page.locator(".load-name[aria-current=true]").count(), 0);
@@ -194,10 +227,12 @@ function defineTests(browserName) {
     await otherPage.fill("#load-name", "Steel");
     await otherPage.click("#rename-load");
     await otherPage.selectOption("#order_by", "Hours");
+    await otherPage.press("#save-load", "Enter");
     const card = ["Steel", "Live", "T59", "T58", "T57", "60 trucks, by hours"];
     await waitForCards(otherPage, card);
     await page.bringToFront();
     await waitForCards(page, card);
+    await page.getByRole("button", { name: "Steel", exact: true }).click();
     await waitUntilEqual(() => page.inputValue("#order_by"), "hours_left");
   });
 
@@ -235,7 +270,7 @@ function defineTests(browserName) {
     const readStatuses = () => Promise.all(pages.map((dispatcher) => dispatcher.textContent(".hold-status")));
     await waitUntilEqual(
       async () => (await readStatuses()).map((text) => text?.replace(/\d:\d\d/, "")).sort(),
-      ["Held for .", "Not held: someone else took this truck first. Choose another."],
+      ["Held for .", "Not held. Someone else took this truck first. Choose another."],
     );
     for (const dispatcher of pages) {
       await dispatcher

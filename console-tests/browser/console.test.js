@@ -323,6 +323,16 @@ function defineTests(browserName) {
     await waitForText(page, "#answer-summary", /for 39.74, -104.99 /);
   });
 
+  test("shows no answer for its own link if that is cut inside a number", async () => {
+    await enterValue("#max_distance_miles", "250");
+    const link = await page.evaluate(() => location.href);
+    await page.goto(link.slice(0, link.indexOf("=250") + "=25".length));
+    await waitForText(page, "#query-error", /^Not applied. The link is truncated/);
+    await waitForTrucks(page, []);
+    await page.goto(link);
+    await waitForTrucks(page, ANSWER_IDS);
+  });
+
   test("says why an answer is empty", async () => {
     await enterValue("#max_price_per_mile", "0.1");
     await waitForText(page, "#empty-answer", /^No available truck meets this query/);
@@ -510,7 +520,7 @@ function defineTests(browserName) {
       assert.equal(await page.inputValue("#threshold-slider"), "0.8");
       await page.press("#pickup", "ArrowRight");
       await waitUntilEqual(() => page.evaluate(() => location.hash.includes("lon=-117.")), true);
-      assert.ok((await page.evaluate(() => location.hash)).endsWith(invalidParameter));
+      assert.ok((await page.evaluate(() => location.hash)).endsWith(`${invalidParameter}&end=1`));
       assert.equal(await page.textContent("#connection"), "Invalid query");
     }
   });

@@ -79,6 +79,29 @@ function defineTests(browserName) {
     await waitForText(page, "#query-error", /only_carriers is ",", but must have a name or be empty/);
   });
 
+  test("filters by names with separators, and shows how it has split a list", async (context) => {
+    context.after(() => cluster.applyUpdates(FLEET));
+    await cluster.applyUpdates([
+      { truck_id: "T0", carrier_id: "Acme" },
+      { truck_id: "T1", carrier_id: "Acme, Inc.", tags: ["a;b"] },
+    ]);
+    await page.goto(`${cluster.url}/#max_distance_miles=100`);
+    for (const [selector, value, expectedId, ...expectedNames] of [
+      ["#only_carriers", '"Acme, Inc.", eagle', "T1", "Acme, Inc.", "eagle"],
+      ["#exclude_carriers", '"Acme, Inc."; Acme', "T2", "Acme, Inc.", "Acme"],
+      ["#require_tags", '"a;b"', "T1", "a;b"],
+      ["#exclude_carriers", "Acme, Inc.", "T1", "Acme", "Inc."],
+    ]) {
+      await enterValue(selector, value);
+      await page.reload();
+      await waitForTrucks(page, [expectedId]);
+      assert.deepEqual(await page.locator(".names li:visible").allTextContents(), expectedNames);
+      await enterValue(selector, "");
+    }
+    await enterValue("#only_carriers", '"Acme, Inc.');
+    await waitForText(page, "#query-error", /malformed name in quotes/);
+  });
+
   test("keeps a pasted column of carriers in a load through a reload", async () => {
     await page.goto(`${cluster.url}/#require_tags=hazmat`);
     await waitForTrucks(page, ["T1"]);
@@ -87,13 +110,13 @@ function defineTests(browserName) {
     await page.locator("#exclude_carriers").evaluate((input, text) => {
       const event = new Event("paste", { cancelable: true });
       input.dispatchEvent(Object.assign(event, { clipboardData: { getData: () => text } }));
-    }, `acme\r\n${MARKUP_CARRIER}\r\n`);
+    }, `acme\r\n${MARKUP_CARRIER}\r\nEagle, Inc.\r\n`);
     await page.press("#exclude_carriers", "Enter");
     await waitForTrucks(page, ["T2"]);
     await enterValue("#load-name", "Chemicals");
 
     await page.reload();
     await waitForText(page, ".load button:not([hidden]) > .truck-id", /^T2$/);
-    assert.equal(await page.inputValue("#exclude_carriers"), `acme, ${MARKUP_CARRIER}`);
+    assert.equal(await page.inputValue("#exclude_carriers"), `acme, ${MARKUP_CARRIER}, "Eagle, Inc."`);
   });
 }

@@ -1,4 +1,4 @@
-/** @import {Page} from "playwright-core" */
+/** @import {Locator, Page} from "playwright-core" */
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
@@ -92,4 +92,25 @@ export async function getBounds(page, selector) {
   const bounds = await page.locator(selector).boundingBox();
   assert.ok(bounds, `${selector} is not visible`);
   return { ...bounds, centerX: bounds.x + bounds.width / 2, centerY: bounds.y + bounds.height / 2 };
+}
+
+/**
+ * Clicks twice at the center of `locator`, and awaits `runBetweenClicks` between the clicks. The second click goes to
+ * whatever is there by then. It is synthetic, because Playwright's double-click reaches Firefox as two single clicks.
+ * Returns the text of its target.
+ * @param {Locator} locator
+ * @param {() => Promise<unknown>} runBetweenClicks
+ */
+export async function clickTwice(locator, runBetweenClicks) {
+  const bounds = await locator.boundingBox();
+  assert.ok(bounds);
+  const position = { clientX: bounds.x + bounds.width / 2, clientY: bounds.y + bounds.height / 2 };
+  await locator.click();
+  await runBetweenClicks();
+  return locator.page().evaluate((init) => {
+    const target = document.elementFromPoint(init.clientX, init.clientY);
+    const text = target?.textContent;
+    target?.dispatchEvent(new MouseEvent("click", { ...init, detail: 2, bubbles: true, cancelable: true }));
+    return text;
+  }, position);
 }

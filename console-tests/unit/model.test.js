@@ -17,7 +17,13 @@ import {
   unprojectPoint,
 } from "../../server/src/main/resources/console/model/geometry.js";
 import { describeHold } from "../../server/src/main/resources/console/model/hold-status.js";
-import { parseLink, parseQuery, splitCoordinates } from "../../server/src/main/resources/console/model/query.js";
+import { convertCells, joinNames, splitNames } from "../../server/src/main/resources/console/model/names.js";
+import {
+  delimitLink,
+  parseLink,
+  parseQuery,
+  splitCoordinates,
+} from "../../server/src/main/resources/console/model/query.js";
 import { createRow } from "../../server/src/main/resources/console/model/rows.js";
 
 /**
@@ -153,6 +159,32 @@ test("a link is invalid with one coordinate, a name without a value, or an incom
     ["equipment&lat=1&lon=2", "equipment"],
   ]) {
     assert.deepEqual([...parseQuery(parseLink(fragment)).errorsByName.keys()], expectedNames, fragment);
+  }
+});
+
+test("every prefix of a delimited link is invalid, or has the whole query", () => {
+  const link = "lat=39.74&lon=-104.99&threshold=0.55&max_distance_miles=250&exclude_carriers=a%2C+b";
+  const fragment = delimitLink(link);
+  assert.equal(String(parseLink(fragment)), link);
+  for (let length = 1; length < fragment.length; length++) {
+    const parameters = parseLink(fragment.slice(0, length));
+    // The page writes the link again after each change of the form.
+    for (const candidate of [parameters, parseLink(delimitLink(String(parameters)))]) {
+      assert.ok(parseQuery(candidate).errorsByName.size > 0 || String(candidate) === link, String(candidate));
+    }
+  }
+});
+
+test("a list can hold any name", () => {
+  const characters = ["", "a", " ", ",", ";", '"', "\\", "\t", "\n", "\u00a0", "\u2028", "\u{1f69a}"];
+  const names = characters.flatMap((first) =>
+    characters.flatMap((second) => characters.map((last) => first + second + last)),
+  );
+  assert.deepEqual(splitNames(joinNames(names)), names);
+  assert.deepEqual(splitNames(' a b ;5" pipe,, "c, d" ,'), ["a b", '5" pipe', "c, d"]);
+  assert.deepEqual(splitNames(convertCells('a, b\r\n"c; d"\te,\r\n')), ["a, b", "c; d", "e"]);
+  for (const text of ['"a, b', '"a" b', '"a\\b\\"']) {
+    assert.equal(splitNames(text), undefined, text);
   }
 });
 

@@ -7,6 +7,7 @@ import { ClusterHealth } from "./view/cluster-health.js";
 import { mountLegend } from "./view/color-scale.js";
 import { mountConnectionStatus } from "./view/connection-status.js";
 import { getElement } from "./view/dom.js";
+import { ignoreRepeatedClicks } from "./view/double-click.js";
 import { mountEmptyAnswer } from "./view/empty-answer.js";
 import { ExplainPanel } from "./view/explain-panel.js";
 import { HoldList } from "./view/hold-list.js";
@@ -33,6 +34,7 @@ new ExplainPanel(store, gateway);
 new HoldList(store, gateway);
 new MapView(store);
 new AnswerTable(store, form);
+ignoreRepeatedClicks("#board, #hold-truck, #accept-price");
 
 const showAllButton = getElement("show-all", HTMLElement);
 showAllButton.addEventListener("click", () => form.setValues({ limit: "" }));

@@ -95,6 +95,12 @@ export const PRICE = createNumericColumn(
   createNumberFormat(3),
   "lower",
 );
+
+/** @param {number} price */
+export function formatPrice(price) {
+  return `$${PRICE.formatValue(price)}/mi`;
+}
+
 export const RATING = createNumericColumn("rating", "Rating", (row) => row.rating, formatHundredths, "higher");
 export const HOURS = createNumericColumn("hours_left", "Hours", (row) => row.hours, formatHundredths, "higher");
 export const DISTANCE = createNumericColumn(

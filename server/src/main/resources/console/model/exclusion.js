@@ -1,5 +1,6 @@
 /** @import {ExplainResponse, Query} from "../skyline-client/index.js" */
 import { formatInteger, formatProbability } from "./columns.js";
+import { joinNames } from "./names.js";
 import { FILTER_NAMES, LIST_NAMES } from "./query.js";
 
 /** With one of these the gateway reports a probability of 0, so the threshold is not a cause. */
@@ -25,7 +26,7 @@ export function describeVerdict({ truck, probability, in_answer, exclusions }, q
     min_rating: `its rating ${truck.rating} is below ${query.min_rating}`,
     min_hours_left: `its ${truck.hours_left} hours are below ${query.min_hours_left}`,
     equipment: `its equipment is ${truck.equipment ?? "not set"}, but the query asks for ${query.equipment}`,
-    require_tags: `it has ${truck.tags ? `the tags ${truck.tags.join(", ")}` : "no tags"}, but the query requires ${query.require_tags?.join(", ")}`,
+    require_tags: `it has ${truck.tags ? `the tags ${joinNames(truck.tags)}` : "no tags"}, but the query requires ${joinNames([...(query.require_tags ?? [])])}`,
     only_carriers: truck.carrier_id
       ? `its carrier ${truck.carrier_id} is not among the query's only carriers`
       : "it has no carrier, but the query has a list of only carriers",

@@ -1,5 +1,5 @@
-/** @import {Store} from "./store.js" */
-import { parseLink, parseQuery, selectWindow } from "./query.js";
+/** @import {State, Store} from "./store.js" */
+import { isSameQuery, parseLink, parseQuery, selectWindow } from "./query.js";
 import { StoredList } from "./stored-list.js";
 
 const MAX_LOAD_COUNT = 50;
@@ -19,11 +19,20 @@ export const BEST_TRUCK_COUNT = 3;
 
 /**
  * Returns the window that the board shows for `load`, and its ranking.
- * @param {Load} load
+ * @param {Pick<Load, "link">} load
  */
 export function parseLoad({ link }) {
   const { query, ranking } = parseQuery(parseLink(link));
   return { query: selectWindow(query, ranking, BEST_TRUCK_COUNT), ranking };
+}
+
+/**
+ * Returns the selected load if the form has its query and ranking. The table's order and length may differ.
+ * @param {State} state
+ */
+export function findShownLoad({ loads, selectedLoadId, link, formError }) {
+  const load = loads.find(({ id }) => id === selectedLoadId);
+  return load && !formError && isSameQuery(parseLoad(load).query, parseLoad({ link }).query) ? load : undefined;
 }
 
 /**

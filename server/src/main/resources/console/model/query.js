@@ -1,4 +1,5 @@
 /** @import {Query, Window} from "../skyline-client/index.js" */
+import { splitNames } from "./names.js";
 
 // A Query is immutable: a change creates a new object.
 
@@ -52,6 +53,9 @@ const CHOICES_BY_NAME = { order_by: ORDER_NAMES, sort: SORT_KEYS.flatMap((key) =
 
 const LINK_ADVICE = "Correct it in the address bar.";
 const MISSING_VALUE = "(missing)";
+const BEGIN_MARKER = "begin";
+const END_MARKER = "end";
+const QUOTE_ADVICE = 'Write a name with a comma as "Acme, Inc.". Within the quotes, write \\" for " and \\\\ for \\.';
 const COMMA_ADVICE = "Write no comma: 1000 is one thousand, and 2.5 is two and a half.";
 const DECIMAL_PATTERN = /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;
 const COORDINATES_PATTERN = /^\(?\s*([+-]?[\d.]+)(\s*,\s*|\s+)([+-]?[\d.]+)\s*\)?$/;
@@ -74,12 +78,24 @@ export const NO_OPTIONS = Object.fromEntries([...LIMIT_NAMES, "limit"].map((name
 const QUERY_FIELDS = ["pickup", "score_weights", ...PARAMETER_NAMES, ...Object.values(WEIGHT_FIELDS)];
 
 /**
+ * Returns `link` between the markers by which `parseLink` detects a truncation. A link that is already truncated stays so.
+ * @param {string} link
+ */
+export function delimitLink(link) {
+  return new URLSearchParams(link).has(BEGIN_MARKER) ? link : `${BEGIN_MARKER}=1&${link}&${END_MARKER}=1`;
+}
+
+/**
  * Returns the parameters of a link with their defaults. The default pickup applies only as a whole, so a link with one
- * coordinate is invalid. So is a name without "=", which is how a truncated link ends.
+ * coordinate is invalid. So is a truncated link: one with a name without "=", or with only the first of the markers.
  * @param {string} fragment
  */
 export function parseLink(fragment) {
   const parameters = new URLSearchParams(fragment.replace(/(^|&)[^&=]+(?=&|$)/g, `$&=${MISSING_VALUE}`));
+  if (parameters.has(BEGIN_MARKER) && parameters.has(END_MARKER)) {
+    parameters.delete(BEGIN_MARKER);
+    parameters.delete(END_MARKER);
+  }
   const hasPickup = parameters.has("lat") || parameters.has("lon");
   for (const [name, value] of Object.entries(DEFAULT_VALUES)) {
     if (!parameters.has(name)) {
@@ -146,7 +162,7 @@ export function parseQuery(parameters) {
     } else if (text && name in WEIGHT_FIELDS) {
       weights[WEIGHT_FIELDS[/** @type {keyof typeof WEIGHT_FIELDS} */ (name)]] = Number(text);
     } else if (text && LIST_NAMES.includes(name)) {
-      values[name] = splitNames(text);
+      values[name] = splitNames(text) ?? [];
     } else if (text) {
       values[name] = name in NUMERIC_PARAMETERS ? Number(text) : text;
     }
@@ -169,30 +185,26 @@ export function parseQuery(parameters) {
 }
 
 /**
- * Returns the names between the commas, semicolons, tabs and line breaks of `text`.
- * @param {string} text
- */
-export function splitNames(text) {
-  return text
-    .split(/[,;\t\r\n]/)
-    .map((name) => name.trim())
-    .filter((name) => name !== "");
-}
-
-/**
  * Returns an error message, or the empty string. Nothing is guessed: "2,50" could be 2.5 or 250.
  * @param {string} name
  * @param {string} text
  */
 function validateParameter(name, text) {
+  if (name === BEGIN_MARKER) {
+    return `The link is truncated: it has "${BEGIN_MARKER}=1", but no "${END_MARKER}=1". Open the whole link.`;
+  }
   if (!PARAMETER_NAMES.includes(name)) {
     return `The link has "${name}", but the parameters are ${PARAMETER_NAMES.join(", ")}. ${LINK_ADVICE}`;
   }
   if (text === MISSING_VALUE) {
     return `The link has "${name}" without a value, so it may be truncated.`;
   }
-  if (text !== "" && LIST_NAMES.includes(name) && splitNames(text).length === 0) {
-    return `The list ${name} is "${text}", but must have a name or be empty.`;
+  if (text !== "" && LIST_NAMES.includes(name)) {
+    const names = splitNames(text);
+    if (!names) {
+      return `The list ${name} is ${text}, which has a malformed name in quotes. ${QUOTE_ADVICE}`;
+    }
+    return names.length > 0 ? "" : `The list ${name} is "${text}", but must have a name or be empty.`;
   }
   if (FILTER_NAMES.includes(name) || (text === "" && !(name in DEFAULT_VALUES))) {
     return "";

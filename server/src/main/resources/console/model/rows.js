@@ -1,5 +1,6 @@
 /** @import {AnswerChange, Member, Truck} from "../skyline-client/index.js" */
 import { projectPosition, wrapOffset } from "./geometry.js";
+import { joinNames } from "./names.js";
 
 /**
  * One truck as the views show it. `x` and `y` are the weighted mean of its fixes in Mercator coordinates.
@@ -24,7 +25,7 @@ export function createRow({ truck, probability, expected_distance_miles, fixes_o
     id: truck.truck_id,
     equipment: truck.equipment ?? "",
     carrierId: truck.carrier_id ?? "",
-    tags: truck.tags?.join(", ") ?? "",
+    tags: joinNames(truck.tags ?? []),
     price: truck.price_per_mile,
     rating: truck.rating,
     hours: truck.hours_left,

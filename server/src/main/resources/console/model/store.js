@@ -18,7 +18,7 @@ import { DEFAULT_QUERY, DEFAULT_RANKING } from "./query.js";
  * @property {string} formError Why the form or the link is invalid, or the empty string. There is no answer meanwhile.
  * @property {boolean} isEditing Whether the form has text that is not applied yet.
  * @property {Load[]} loads
- * @property {string | null} selectedLoadId The load that the form edits, unless it has been removed.
+ * @property {string | null} selectedLoadId The load that Save and Rename change, unless it has been removed.
  * @property {Map<string, Answer>} answersByLoadId It is mutated in place.
  * @property {Hold[]} holds
  * @property {NumericColumn} colorColumn

@@ -2,8 +2,7 @@
 /** @import {Store} from "../model/store.js" */
 /** @import {QueryForm} from "./query-form.js" */
 import { createEmptyAnswer } from "../model/answer.js";
-import { LoadList, parseLoad } from "../model/loads.js";
-import { isSameQuery } from "../model/query.js";
+import { LoadList, findShownLoad } from "../model/loads.js";
 import { getElement, getErrorMessage, setText } from "./dom.js";
 import { LoadCard } from "./load-card.js";
 
@@ -13,7 +12,7 @@ const REFRESH_INTERVAL_MS = 250;
 /** A new load shows this many trucks instead of all, which can take 100 KB/s. */
 const DEFAULT_LIMIT = 20;
 
-/** The board of named loads. The form edits the selected one. */
+/** The board of named loads. A load's query changes only when the user saves the form to it. */
 export class LoadBoard {
   #store;
   #form;
@@ -21,8 +20,6 @@ export class LoadBoard {
   #nameInput = getElement("load-name", HTMLInputElement);
   /** @type {Map<string, LoadCard>} */
   #cardsById = new Map();
-  /** The form's link when it last equalled the selected load's. */
-  #syncedLink = "";
 
   /**
    * @param {Store} store
@@ -32,13 +29,13 @@ export class LoadBoard {
     this.#store = store;
     this.#form = form;
     this.#loads = new LoadList(store);
-    store.observeState(["link", "selectedLoadId", "loads"], () => this.#syncSelectedLoad());
-    store.observeState(["loads", "selectedLoadId", "answersByLoadId"], () => this.#render());
+    store.observeState(["link", "loads", "selectedLoadId", "answersByLoadId"], () => this.#render());
     setInterval(() => this.#render(), REFRESH_INTERVAL_MS);
     getElement("load-form", HTMLFormElement).addEventListener("submit", (event) => {
       event.preventDefault();
       this.#submitName(event.submitter?.id === "rename-load");
     });
+    getElement("save-load", HTMLElement).addEventListener("click", () => this.#saveSelectedLoad());
   }
 
   #findSelectedLoad() {
@@ -81,7 +78,7 @@ export class LoadBoard {
       this.#loads.updateItem(id, { seenBestId: bestId });
     }
     const load = store.state.loads.find((candidate) => candidate.id === id);
-    if (load && id !== store.state.selectedLoadId) {
+    if (load && load !== findShownLoad(store.state)) {
       store.updateState({ selectedLoadId: id, selectedId: null });
       this.#form.showLink(load.link);
       this.#form.navigation.pushEntry();
@@ -91,22 +88,17 @@ export class LoadBoard {
     }
   }
 
-  /** Copies a change of the form to the selected load, or another tab's change of that load to the form. */
-  #syncSelectedLoad() {
+  #saveSelectedLoad() {
     const load = this.#findSelectedLoad();
-    const { link, formError } = this.#store.state;
-    if (load && load.link !== link && link === this.#syncedLink) {
-      this.#form.showLink(load.link);
-      this.#form.navigation.replaceEntry();
-    } else if (load && load.link !== link && !formError) {
-      const keepsBest = isSameQuery(parseLoad(load).query, parseLoad({ ...load, link }).query);
-      this.#loads.updateItem(load.id, { link, seenBestId: keepsBest ? load.seenBestId : undefined });
+    const { state } = this.#store;
+    if (load && !state.formError) {
+      this.#loads.updateItem(load.id, { link: state.link, seenBestId: findShownLoad(state)?.seenBestId });
     }
-    this.#syncedLink = formError ? "" : this.#store.state.link;
   }
 
   #render() {
-    const { loads, answersByLoadId, selectedLoadId } = this.#store.state;
+    const { loads, answersByLoadId, link, formError } = this.#store.state;
+    const shownLoad = findShownLoad(this.#store.state);
     for (const [id, card] of this.#cardsById) {
       if (!loads.some((load) => load.id === id)) {
         card.element.remove();
@@ -115,7 +107,7 @@ export class LoadBoard {
     }
     for (const load of loads) {
       const card = this.#cardsById.get(load.id) ?? this.#addCard(load);
-      card.render(load, answersByLoadId.get(load.id) ?? createEmptyAnswer(), load.id === selectedLoadId);
+      card.render(load, answersByLoadId.get(load.id) ?? createEmptyAnswer(), load === shownLoad);
       if (load.seenBestId === undefined && card.bestId !== undefined) {
         this.#loads.updateItem(load.id, { seenBestId: card.bestId });
       }
@@ -127,12 +119,18 @@ export class LoadBoard {
     setText(changedBadge, `${changedCount} with a new best truck`);
     const selectedLoad = this.#findSelectedLoad();
     getElement("rename-load", HTMLElement).hidden = !selectedLoad;
+    const isModified = selectedLoad !== undefined && !isSameLink(selectedLoad.link, link);
+    const saveButton = getElement("save-load", HTMLElement);
+    saveButton.hidden = !isModified || formError !== "";
+    setText(saveButton, selectedLoad ? `Save to “${selectedLoad.name}”` : "");
     getElement("loads", HTMLElement).hidden = loads.length === 0;
     setText(
       getElement("board-hint", HTMLElement),
-      selectedLoad
-        ? `The form edits “${selectedLoad.name}”. A new load starts as its copy.`
-        : "Name the form's query to keep it live on this board.",
+      isModified
+        ? "The form has changes that no load has yet."
+        : selectedLoad
+          ? `The form shows “${selectedLoad.name}”.`
+          : "Name the form's query to keep it live on this board.",
     );
   }
 
@@ -146,4 +144,13 @@ export class LoadBoard {
     getElement("loads", HTMLElement).append(card.element);
     return card;
   }
+}
+
+/**
+ * Ignores the order of the parameters.
+ * @param {string} link
+ * @param {string} other
+ */
+function isSameLink(link, other) {
+  return String(link.split("&").sort()) === String(other.split("&").sort());
 }

@@ -1,5 +1,5 @@
 /** @import {State, Store} from "../model/store.js" */
-import { PARAMETER_NAMES } from "../model/query.js";
+import { PARAMETER_NAMES, delimitLink } from "../model/query.js";
 
 /** Browsers limit the rate of history updates. */
 const MIN_REPLACE_INTERVAL_MS = 300;
@@ -9,7 +9,7 @@ const GESTURE_GAP_MS = 1000;
 
 /**
  * Keeps the page's link, view and selected load in the browser's history, so that Back and a reload restore them. Only the
- * link is in the URL, so opening one never edits a load.
+ * link is in the URL, so opening one selects no load.
  */
 export class Navigation {
   #store;
@@ -47,7 +47,7 @@ export class Navigation {
     if (continuesGesture) {
       this.#timer ||= window.setTimeout(() => this.replaceEntry(), MIN_REPLACE_INTERVAL_MS);
     } else {
-      history.pushState({ view, selectedLoadId }, "", `#${link}`);
+      history.pushState({ view, selectedLoadId }, "", `#${delimitLink(link)}`);
     }
   }
 
@@ -55,7 +55,7 @@ export class Navigation {
     const { view, selectedLoadId, link } = this.#store.state;
     clearTimeout(this.#timer);
     this.#timer = 0;
-    history.replaceState({ view, selectedLoadId }, "", `#${link}`);
+    history.replaceState({ view, selectedLoadId }, "", `#${delimitLink(link)}`);
   }
 }
 

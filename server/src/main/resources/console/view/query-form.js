@@ -1,4 +1,5 @@
 /** @import {Store} from "../model/store.js" */
+import { convertCells, splitNames } from "../model/names.js";
 import {
   DEFAULT_RANKING,
   DEFAULT_VALUES,
@@ -9,9 +10,8 @@ import {
   parseLink,
   parseQuery,
   splitCoordinates,
-  splitNames,
 } from "../model/query.js";
-import { getElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
 import { Navigation } from "./navigation.js";
 
 /**
@@ -116,6 +116,7 @@ export class QueryForm {
     this.#appliedQuery = isSameQuery(query, state.query) ? state.query : query;
     this.#appliedText = String(this.#readInputs());
     this.#slider.valueAsNumber = this.#appliedQuery.threshold;
+    LIST_NAMES.forEach(renderNames);
     getElement("weights", HTMLElement).hidden = ranking.order_by !== "score";
     this.#store.updateState({
       query: this.#appliedQuery,
@@ -128,16 +129,27 @@ export class QueryForm {
 }
 
 /**
- * An input would join the lines of a column from a spreadsheet into one name.
+ * An input would join the cells of a spreadsheet into one name, and a comma would split a cell.
  * @param {ClipboardEvent} event
  */
 function pasteNames(event) {
   const text = event.clipboardData?.getData("text/plain") ?? "";
-  if (/[\r\n]/.test(text)) {
+  if (/[\t\r\n]/.test(text)) {
     event.preventDefault();
     // Unlike setRangeText, this counts as an edit, so that the input fires "change" and can undo it.
-    document.execCommand("insertText", false, splitNames(text).join(", "));
+    document.execCommand("insertText", false, convertCells(text));
   }
+}
+
+/**
+ * Shows how the text of a list was split, because a comma may be meant as part of a name.
+ * @param {string} listName
+ */
+function renderNames(listName) {
+  const names = splitNames(getInput(listName).value) ?? [];
+  const list = getElement(`${listName}-names`, HTMLElement);
+  list.replaceChildren(...names.map((name) => createElement("li", {}, name)));
+  list.hidden = names.length === 0;
 }
 
 /** @param {string} name */
