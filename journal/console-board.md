@@ -21,3 +21,5 @@ The hold's `max_price_per_mile` is the price on the button, so a repricing that 
 
 A link that is cut inside a number or between two parameters is still valid, and the form shows what it says. Only a missing coordinate and a name without `=` can be detected.
 The list of holds does not learn that an admin has released one.
+
+Release 0.8.0 removed both limits, and the form no longer edits a load by itself: see `bugs/console-accepts-a-truncated-link.md`, `bugs/console-misses-a-release.md` and `bugs/console-overwrites-and-removes-loads.md`.
