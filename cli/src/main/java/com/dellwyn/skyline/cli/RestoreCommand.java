@@ -23,7 +23,7 @@ final class RestoreCommand extends ClientCommand {
     @Option(
             names = "--only-missing",
             description = "Fill a running cluster instead: add the trucks that have no row,"
-                    + " and the missing fields of incomplete trucks that were never removed.")
+                    + " and the missing fields and holds of trucks that were never removed.")
     boolean onlyMissing;
 
     @Override

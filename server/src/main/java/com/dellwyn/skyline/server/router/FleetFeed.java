@@ -102,8 +102,11 @@ final class FleetFeed {
         views.get().checkPartitionKnown(after.size() - 1);
         int partitionCount = views.get().getProbedPartitionCount();
         if (after.size() > partitionCount) {
-            throw Statuses.createInvalidArgument(
-                    "after has %d entries, but the cluster has %d partitions".formatted(after.size(), partitionCount));
+            throw Status.OUT_OF_RANGE
+                    .withDescription(
+                            "after has %d entries, but the cluster has %d partitions, so it is from another cluster or from before a recovery; start again from an export"
+                                    .formatted(after.size(), partitionCount))
+                    .asRuntimeException();
         }
         long[] cut = new long[after.size()];
         for (int partition = 0; partition < after.size(); partition++) {

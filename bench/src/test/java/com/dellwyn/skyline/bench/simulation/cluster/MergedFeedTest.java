@@ -199,7 +199,7 @@ final class MergedFeedTest {
                     .extracting(read -> cluster.awaitStatus(read).getCode())
                     .containsExactly(
                             Status.Code.OUT_OF_RANGE,
-                            Status.Code.INVALID_ARGUMENT,
+                            Status.Code.OUT_OF_RANGE,
                             Status.Code.INVALID_ARGUMENT,
                             Status.Code.INVALID_ARGUMENT);
         });

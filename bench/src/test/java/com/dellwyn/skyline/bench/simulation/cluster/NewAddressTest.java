@@ -23,6 +23,21 @@ final class NewAddressTest {
         });
     }
 
+    @Test
+    void seedRejoinsAtANewAddressWhileTheOtherNodesKeepRunning() {
+        OperatedCluster.runSeeds(3, operator -> {
+            operator.cluster.start();
+            operator.storeFleet(1);
+            operator.killNodes(List.of(3));
+            operator.setNodeId(4, 3);
+            operator.cluster.editSettings(settings -> settings.putSeeds(3, ClusterSettings.formatPeerAddress(4)));
+
+            operator.startNodes(List.of(4));
+
+            operator.waitUntilReady(List.of(4));
+        });
+    }
+
     /** Node 1 reaches only the old process, and node 2 only the copy. Each pair would be a majority. */
     @Test
     void copyDoesNotVoteWhileAVoterStillReachesTheOldAddress() {

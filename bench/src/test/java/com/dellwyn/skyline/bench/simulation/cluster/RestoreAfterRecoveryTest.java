@@ -120,6 +120,21 @@ final class RestoreAfterRecoveryTest {
         });
     }
 
+    @Test
+    void addedPartitionsRefuseTheRetriesFromBeforeABackup() {
+        ScriptedCluster.runScenario(target -> {
+            BackupPage.Builder emptyBackup = backup.toBuilder().clearRows();
+            emptyBackup.getSummaryBuilder().setRowCount(0);
+            target.restoreBackup(emptyBackup.build());
+            addPartitions(target);
+
+            assertThat(IntStream.range(0, TRUCK_COUNT))
+                    .map(index -> target.applyRequest(
+                            createNumberedRequest(backup.getSummary().getNewestSentAtMs(), index)))
+                    .noneMatch(UpdateResult::getApplied);
+        });
+    }
+
     private static void loseMajority(ScriptedCluster target) {
         List.of(2, 3).forEach(id -> getMachine(target, id).stop(false));
         target.cluster.recoverNodes(List.of(1));

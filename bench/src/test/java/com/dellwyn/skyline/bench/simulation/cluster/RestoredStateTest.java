@@ -12,6 +12,7 @@ import com.dellwyn.skyline.api.BackupPage;
 import com.dellwyn.skyline.api.BackupSummary;
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.HoldRequest;
+import com.dellwyn.skyline.api.ReleaseRequest;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.TruckRow;
 import com.dellwyn.skyline.api.Update;
@@ -66,6 +67,67 @@ final class RestoredStateTest {
             target.simulation.runFor(Duration.ofSeconds(5));
 
             assertThat(target.getTruck("T").getTruck().getHeld()).isEqualTo(isStillHeld);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"absent", "incomplete", "complete"})
+    void onlyMissingRevivesNoReleasedHold(String rowKind) {
+        BackupPage backup = recordBackup(source -> {
+            source.requireApplied(createTruck("T"));
+            holdTruck(source);
+        });
+        runScenario(target -> {
+            if (!rowKind.equals("absent")) {
+                target.requireApplied(rowKind.equals("complete") ? createTruck("T") : createPosition("T"));
+            }
+            releaseHold(target);
+            target.restoreMissing(backup);
+
+            assertThat(target.getTruck("T").getTruck().getHeld()).isFalse();
+        });
+    }
+
+    /** After an hour, only a lost field shows that the hold was lost, and not released. */
+    @ParameterizedTest
+    @CsvSource({"'', 0, true", "'', 90, false", "acme, 90, true"})
+    void onlyMissingReturnsTheHoldAndTheCarrierOfARecreatedTruck(String carrierId, int delayMinutes, boolean isHeld) {
+        BackupPage backup = recordBackup(source -> {
+            source.requireApplied(
+                    carrierId.isEmpty() ? createTruck("T") : createTruck("T").setCarrierId(carrierId));
+            HoldRequest hold =
+                    HoldRequest.newBuilder().setTruckId("T").setHoldId("H").build();
+            source.awaitResult(source.getFleet().holdTruck(hold, Caller.ANONYMOUS));
+        });
+        runScenario(target -> {
+            target.shiftClocks(Duration.ofMinutes(delayMinutes));
+            target.requireApplied(createTruck("T").setPricePerMile(7));
+            target.restoreMissing(backup);
+
+            assertThat(target.getTruck("T").getTruck())
+                    .extracting(Truck::getPricePerMile, Truck::getCarrierId, Truck::getHeld)
+                    .containsExactly(7.0, carrierId, isHeld);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, FAILED_PRECONDITION", "90, OK"})
+    void endedHoldIdIsRefusedForTheRestOfItsHour(int delayMinutes, Status.Code expectedCode) {
+        BackupPage backup = recordBackup(source -> {
+            source.requireApplied(createTruck("T"));
+            holdTruck(source);
+            releaseHold(source);
+        });
+        SeedRunner.runSeed(2, simulation -> {
+            var target = new ScriptedCluster(simulation, policy -> policy.setPositionTtlSeconds(10_000));
+            target.shiftClocks(Duration.ofMinutes(delayMinutes));
+            target.restoreBackup(backup);
+
+            HoldRequest hold =
+                    HoldRequest.newBuilder().setTruckId("T").setHoldId("H").build();
+            assertThat(target.awaitStatus(target.getFleet().holdTruck(hold, Caller.ANONYMOUS))
+                            .getCode())
+                    .isEqualTo(expectedCode);
         });
     }
 
@@ -200,7 +262,7 @@ final class RestoredStateTest {
                     createPosition("moved-after-removal").setObservedAtMs(6),
                     createPosition("removed-in-backup"));
             List<TruckRow> untouchedRows = listStates(target.takeBackup()).stream()
-                    .filter(row -> !List.of("incomplete", "removed-in-backup")
+                    .filter(row -> !List.of("live", "incomplete", "removed-in-backup")
                             .contains(row.getUpdate().getTruckId()))
                     .toList();
 
@@ -208,9 +270,11 @@ final class RestoredStateTest {
 
             List<TruckRow> rows = listStates(target.takeBackup());
             assertThat(rows).containsAll(untouchedRows).hasSize(backup.getRowsCount());
-            assertThat(target.getTruck("incomplete").getTruck())
-                    .extracting(Truck::getPricePerMile, Truck::getRating, Truck::getEquipment)
-                    .containsExactly(7.0, 4.0, "van");
+            for (String truckId : List.of("live", "incomplete")) {
+                assertThat(target.getTruck(truckId).getTruck())
+                        .extracting(Truck::getPricePerMile, Truck::getRating, Truck::getEquipment)
+                        .containsExactly(7.0, 4.0, "van");
+            }
             assertThat(target.getReadCode("removed-in-backup")).isEqualTo(Status.Code.NOT_FOUND);
             assertThat(target.getTruck("lost").getTruck().getEquipment()).isEqualTo("van");
             assertThat(target.applyUpdate(createTruck("lost-removal").setObservedAtMs(899))
@@ -353,6 +417,12 @@ final class RestoredStateTest {
                 .setTtlSeconds(60)
                 .build();
         cluster.awaitResult(cluster.getFleet().holdTruck(hold, Caller.ANONYMOUS));
+    }
+
+    private static void releaseHold(ScriptedCluster cluster) {
+        ReleaseRequest release =
+                ReleaseRequest.newBuilder().setTruckId("T").setHoldId("H").build();
+        cluster.awaitResult(cluster.getFleet().releaseHold(release, Caller.ANONYMOUS));
     }
 
     private static boolean isExpired(ScriptedCluster cluster, String truckId) {

@@ -19,6 +19,7 @@ import com.dellwyn.skyline.server.replication.Positions;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -169,7 +170,7 @@ public final class RecoveryPlanner {
         List<String> lines = new ArrayList<>();
         partitionsByLoss.forEach(
                 (loss, partitions) -> lines.add("Partitions %s: %s.".formatted(IdRanges.formatIds(partitions), loss)));
-        lines.add("Control: drains and zone changes that no node has received are lost.");
+        lines.add("Control: drains, zone changes and added partitions that no surviving node has received are lost.");
         return lines;
     }
 
@@ -214,7 +215,18 @@ public final class RecoveryPlanner {
         if (view.getGeneration().getId() != newest.getGeneration().getId()
                 && !newest.getGeneration().getNodeIdsList().contains(nodeId)
                 && hasEntries(status)) {
-            throw new IllegalStateException(describeExclusion(nodeId));
+            throw new IllegalStateException(
+                    "%s. Nodes %s are from after that recovery. To return to copies from before it instead, give those an empty data_dir"
+                            .formatted(
+                                    describeExclusion(nodeId),
+                                    Maps.filterValues(
+                                                    statuses,
+                                                    other -> other.getView()
+                                                                    .getGeneration()
+                                                                    .getId()
+                                                            == newest.getGeneration()
+                                                                    .getId())
+                                            .keySet()));
         }
     }
 

@@ -38,9 +38,14 @@ public record ControlOptions(
         return seedIds.equals(List.of(getNodeId())) && initialNodeCount == 1;
     }
 
-    /** The configuration wins over the view, so that a cluster whose seeds have new addresses can restart. */
+    /**
+     * The configuration wins over the view, so that a cluster whose seeds have new addresses can restart. It does not if this
+     * process has seen the node leave the configured address.
+     */
     public Optional<String> findPeerAddress(int nodeId, ViewStore views) {
-        return Optional.ofNullable(configuredAddresses.get(nodeId)).or(() -> views.findPeerAddress(nodeId));
+        return Optional.ofNullable(configuredAddresses.get(nodeId))
+                .filter(address -> !views.hasLeftAddress(nodeId, address))
+                .or(() -> views.findPeerAddress(nodeId));
     }
 
     /** Returns the members with which a new cluster creates its control group. */

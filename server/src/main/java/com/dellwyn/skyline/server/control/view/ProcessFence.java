@@ -110,7 +110,7 @@ public final class ProcessFence {
                 .or(() -> view.findMember(callerId)
                         .flatMap(_ -> views.findPeerAddress(callerId))
                         .filter(address -> !address.equals(caller.getPeerAddress())
-                                && address.equals(options.configuredAddresses().getOrDefault(callerId, address)))
+                                && options.findPeerAddress(callerId, views).equals(Optional.of(address)))
                         .map(address -> "node_id %d is in use at %s".formatted(callerId, address)));
     }
 

@@ -49,6 +49,9 @@ public final class ViewStore implements Supplier<ClusterView> {
     private final ClusterBinding binding;
     private final Map<Integer, String> addressHints = new ConcurrentHashMap<>();
 
+    /** By node, the addresses that it has left according to the views of this process. */
+    private final Set<Map.Entry<Integer, String>> formerAddresses = ConcurrentHashMap.newKeySet();
+
     /** See {@link StoredState#getUnconfirmedGroupIdsList}. */
     private final Set<Integer> unconfirmedGroupIds = new ConcurrentSkipListSet<>();
 
@@ -124,6 +127,11 @@ public final class ViewStore implements Supplier<ClusterView> {
                         .orElse(member)
                         .getPeerAddress())
                 .or(() -> Optional.ofNullable(addressHints.get(peerId)));
+    }
+
+    /** Returns whether control has moved {@code peerId} away from {@code address} since this process started. */
+    boolean hasLeftAddress(int peerId, String address) {
+        return formerAddresses.contains(Map.entry(peerId, address));
     }
 
     /** Returns 0 if the count is left to control. */
@@ -321,6 +329,11 @@ public final class ViewStore implements Supplier<ClusterView> {
     public void publishState(ClusterState state) {
         checkState(state);
         binding.bindTo(state.getClusterId());
+        for (Member member : state.getMembersList()) {
+            view.findMember(member.getNodeId())
+                    .filter(known -> !known.getPeerAddress().equals(member.getPeerAddress()))
+                    .ifPresent(known -> formerAddresses.add(Map.entry(known.getNodeId(), known.getPeerAddress())));
+        }
         view = new StateView(state, () -> isCurrent);
         // A node that was suspended does not find its removal in its own log.
         suspendedGroupIds = Stream.concat(Stream.of(state.getControlGroup()), state.getPartitionsList().stream())

@@ -5,12 +5,14 @@ import com.dellwyn.skyline.server.partition.state.RowTable;
 import com.dellwyn.skyline.server.partition.state.RowView;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.Capture;
+import com.dellwyn.skyline.server.proto.partition.EndedHoldIds;
 import com.dellwyn.skyline.server.proto.partition.ExportRows;
 import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
 import com.dellwyn.skyline.server.proto.partition.Handoff;
 import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.Tasks;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +34,7 @@ public final class CapturedPartition {
     private final int slotCount;
     private final Capture summary;
     private final Map<Integer, Integer> targetsByFrozenSlot = new HashMap<>();
+    private final Map<Integer, EndedHoldIds> endedHoldsBySlot = new HashMap<>();
 
     /** Null once the rows are in {@link #spillFile}. Both are null after {@link #releaseRows}. */
     private volatile @Nullable RowView view;
@@ -45,6 +48,12 @@ public final class CapturedPartition {
         slotCount = trucks.getSlotCount();
         for (Handoff handoff : state.getHandoffs().listOutgoing()) {
             handoff.getTruckIdsList().forEach(id -> targetsByFrozenSlot.put(trucks.findSlot(id), handoff.getPeer()));
+        }
+        // Version 7 could not restore a backup that has them.
+        if (state.getFormatVersion() >= VersionRange.VERSION_8) {
+            state.getHolds()
+                    .copyAllEndedIds()
+                    .forEach(ended -> endedHoldsBySlot.put(trucks.findSlot(ended.getTruckId()), ended));
         }
     }
 
@@ -163,6 +172,12 @@ public final class CapturedPartition {
                     && (target == null || !request.getExcludedTargetsList().contains(target))) {
                 page.addRows(UnsafeByteOperations.unsafeWrap(row));
                 byteCount += row.length;
+                EndedHoldIds ended = endedHoldsBySlot.get(slot);
+                if (ended != null) {
+                    page.addEndedHolds(ended);
+                    // In the API's form, an id takes about three times as much.
+                    byteCount += 3 * ended.getSerializedSize();
+                }
             }
         }
         return page.build();

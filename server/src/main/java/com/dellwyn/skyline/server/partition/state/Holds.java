@@ -68,6 +68,21 @@ public final class Holds {
         return endedHolds.copyTrucks(truckIds, state.getAgeMs());
     }
 
+    public List<EndedHoldIds> copyAllEndedIds() {
+        return endedHolds.copyAll(state.getAgeMs());
+    }
+
+    boolean hasEnded(ByteString truckId, ByteString holdId) {
+        return endedHolds.hasEnded(truckId, holdId);
+    }
+
+    /** Adds the ids of a backup that was taken {@code elapsedMs} ago. */
+    void restoreEndedIds(EndedHoldIds ended, long elapsedMs) {
+        if (elapsedMs <= EndedHolds.RETENTION_MS) {
+            endedHolds.mergeTruck(ended, state.getAgeMs() - elapsedMs);
+        }
+    }
+
     /** Call it before {@code command} takes effect. */
     void startEntry(Command command, long previousAgeMs, Effects effects) {
         for (ByteString truckId : endedHolds.pruneIfDue(previousAgeMs, effects.ageMs)) {

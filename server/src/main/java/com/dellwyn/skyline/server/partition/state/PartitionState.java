@@ -17,6 +17,7 @@ import com.dellwyn.skyline.server.proto.partition.RestoreStep;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -288,10 +289,21 @@ public final class PartitionState {
         boolean isEmpty = trucks.getRowCount() == 0
                 && handoffs.listOutgoing().stream()
                         .allMatch(handoff -> handoff.getFreezeSequence() <= step.getEmptySequence());
-        if (!restoreGate.applyStep(step, isEmpty, sequence)) {
+        boolean isVersion8 = getFormatVersion() >= VersionRange.VERSION_8;
+        // A recovery since the step's cut may have lost rows that were counted.
+        boolean isRefused = isVersion8
+                ? step.getKind() == RestoreStep.Kind.FINISH
+                        && restarts.getRecoverySequence(partition) > step.getEmptySequence()
+                : step.getKind() == RestoreStep.Kind.RESUME;
+        if (isRefused || !restoreGate.applyStep(step, isEmpty, sequence)) {
             effects.refusal = "partition %d refuses the step %s of a restore".formatted(partition, step.getKind());
         } else if (step.getKind() != RestoreStep.Kind.UNLOCK) {
-            writers.raiseWatermark(step.hasWriterWatermarkMs() ? step.getWriterWatermarkMs() : command.getTimeMs());
+            long watermarkMs = step.hasWriterWatermarkMs() ? step.getWriterWatermarkMs() : command.getTimeMs();
+            writers.raiseWatermark(watermarkMs);
+            if (isVersion8) {
+                // Grants carry it to the partitions that are added later.
+                directory.raiseWriterWatermark(watermarkMs);
+            }
             if (step.hasForgottenTimeMs()) {
                 directory.raiseForgottenTime(step.getForgottenTimeMs());
             }

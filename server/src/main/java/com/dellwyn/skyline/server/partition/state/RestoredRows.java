@@ -5,11 +5,10 @@ import static com.dellwyn.skyline.server.partition.state.Rows.NEVER_MS;
 import com.dellwyn.skyline.server.partition.backup.RestoreGate;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
-import com.dellwyn.skyline.server.proto.partition.HoldCommand;
 import com.dellwyn.skyline.server.proto.partition.RestoreState;
 import com.dellwyn.skyline.server.proto.partition.RestoredRow;
-import com.dellwyn.skyline.server.proto.partition.StoredHold;
 import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.common.primitives.Longs;
 
 /** Stores the rows of a backup. It adds only what a partition lacks, and compares no time with a stored one. */
@@ -31,7 +30,7 @@ final class RestoredRows {
                 && state.getDirectory().getForgottenTimeMs() > restore.getResumedForgottenTimeMs();
         return (update.getRestored().getRestoreId().isEmpty() || hasFreedRowsSince)
                 && !update.getRemove()
-                && (isFirstRow || isIncomplete(row))
+                && (isFirstRow || takesMissingFields(row, update, state))
                 && (UpdateRules.getFieldMask(update) & ~Rows.getFieldMask(row)) != 0
                 && Longs.max(UpdateRules.getAllTimesMs(update))
                         <= state.getDirectory().getForgottenTimeMs();
@@ -43,14 +42,21 @@ final class RestoredRows {
         RestoredRow restored = update.getRestored();
         boolean onlyMissing = restored.getRestoreId().isEmpty()
                 || RestoreGate.isResumed(state.getRestoreGate().getState());
-        if (!isFirstRow && !(onlyMissing && isIncomplete(row))) {
+        if (!isFirstRow && !(onlyMissing && takesMissingFields(row, update, state))) {
             return row;
         }
         byte[] previous = onlyMissing ? row : Rows.createEmptyRow(Rows.getId(row), Rows.getVersion(row));
         FieldUpdate missing = isFirstRow ? update : selectMissingFields(update, row);
         byte[] next = UpdateRules.mergeUpdate(previous, missing, command.getTimeMs(), state.getAgeMs());
         if (next == previous) {
-            return row;
+            // No missing field shows that this truck has lost its state, so it may have been released.
+            if (!Rows.isTruck(row)
+                    || !RestoredHolds.lacksHold(row, restored, state)
+                    || !RestoredHolds.isProvablyCurrent(restored, command)) {
+                return row;
+            }
+            next = row.clone();
+            Rows.setVersion(next, Rows.getVersion(row) + 1);
         }
         long minVersion = onlyMissing || restored.getVersion() == 0
                 ? Math.max(state.getMinVersion(), computeUnusedVersion(command))
@@ -69,27 +75,7 @@ final class RestoredRows {
         if (isFirstRow && restored.getPositionsCount() > 0) {
             next = RowExtensions.replacePositions(next, restored.getPositionsList());
         }
-        return restored.hasHold() && !Rows.isHeld(next) ? restoreHold(next, restored, command, state) : next;
-    }
-
-    /** Returns a lower bound of the time since the backup. */
-    private static long computeMinElapsedMs(RestoredRow restored, Command command) {
-        return restored.hasPositionAgeTimeMs()
-                ? Math.max(0, command.getTimeMs() - restored.getPositionAgeTimeMs() - ClockRules.MAX_CLOCK_ERROR_MS)
-                : 0;
-    }
-
-    /** A hold that has ended since the backup expires with the next entry, which records its id. */
-    private static byte[] restoreHold(byte[] row, RestoredRow restored, Command command, PartitionState state) {
-        HoldCommand hold = restored.getHold();
-        StoredHold.Builder stored =
-                StoredHold.newBuilder().setHoldId(hold.getHoldId()).setSubject(hold.getSubject());
-        if (hold.hasTtlMs()) {
-            stored.setEndAgeMs(state.getAgeMs() + hold.getTtlMs() - computeMinElapsedMs(restored, command));
-        }
-        byte[] heldRow = RowExtensions.replaceHold(row, stored.build());
-        state.getHolds().addDeadline(heldRow);
-        return heldRow;
+        return RestoredHolds.restoreHolds(next, restored, command, state);
     }
 
     private static void restorePositionAge(byte[] row, RestoredRow restored, Command command, PartitionState state) {
@@ -104,19 +90,24 @@ final class RestoredRows {
         }
     }
 
-    private static boolean isIncomplete(byte[] row) {
-        return !Rows.isTruck(row) && Rows.getRemovalTimeMs(row) == NEVER_MS;
+    /** Only a removal unsets a field. So a row that was never removed lacks a field of a backup only if it has lost it. */
+    private static boolean takesMissingFields(byte[] row, FieldUpdate update, PartitionState state) {
+        return Rows.getRemovalTimeMs(row) == NEVER_MS
+                && (!Rows.isTruck(row) || (!update.getRemove() && state.getFormatVersion() >= VersionRange.VERSION_8));
     }
 
     /**
-     * Returns what the incomplete {@code row} lacks of {@code update}. That includes its removal and its full update, whose times
-     * are lowered as far as the stored values require, so that none is dropped.
+     * Returns what {@code row} lacks of {@code update}. For an incomplete row, that includes the removal and the full update,
+     * whose times are lowered as far as the stored values require, so that none is dropped.
      */
     private static FieldUpdate selectMissingFields(FieldUpdate update, byte[] row) {
         FieldUpdate.Builder missing = update.toBuilder().clearRemove();
         UpdateTimes.Builder times = missing.getTimesBuilder();
         if (update.getRemove()) {
             times.setRemovalMs(update.getTimeMs());
+        }
+        if (Rows.isTruck(row)) {
+            times.setRemovalMs(NEVER_MS).setFullUpdateMs(NEVER_MS);
         }
         for (Field field : Field.ALL) {
             long storedMs = Rows.getTimeMs(row, field);
