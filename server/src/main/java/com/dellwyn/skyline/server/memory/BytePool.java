@@ -52,7 +52,12 @@ public final class BytePool {
 
     public boolean isExceeded() {
         long byteCount = getHeldBytes();
-        return byteCount > minLimitBytes && (byteCount > maxLimitBytes || freeBytes.getAsLong() < 0);
+        return byteCount > minLimitBytes && (byteCount > maxLimitBytes || isHeapFull());
+    }
+
+    /** Returns whether the heap has no room for further bytes of this pool. */
+    public boolean isHeapFull() {
+        return freeBytes.getAsLong() < 0;
     }
 
     public Account openAccount() {

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.memory.BytePool;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
@@ -52,6 +53,7 @@ final class CoordinatorLink {
 
     private final QueryRouter router;
     private final WatchServices services;
+    private final BytePool.Account frameMemory;
     private final Executor eventLoop;
 
     private final Long2ObjectMap<Opening> openings = new Long2ObjectOpenHashMap<>();
@@ -80,6 +82,7 @@ final class CoordinatorLink {
     private long lagCheckNs;
 
     CoordinatorLink(int nodeId, QueryRouter router, WatchServices services, Executor eventLoop) {
+        frameMemory = services.frameMemory().openAccount();
         this.nodeId = nodeId;
         this.router = router;
         this.services = services;
@@ -192,6 +195,7 @@ final class CoordinatorLink {
 
     /** Detects failures, reconnects, and expires window slots. */
     void maintain(long elapsedNanos) {
+        chargeFrames();
         idleNanos = openings.isEmpty() ? idleNanos + elapsedNanos : 0;
         if (services.channels().getPeerHealth().isUnreachable(nodeId)) {
             if (stream != null) {
@@ -233,7 +237,20 @@ final class CoordinatorLink {
         }
     }
 
+    /** The zones of this link keep no frames while those of all links exceed their limit. */
+    private void chargeFrames() {
+        long byteCount = 0;
+        for (ZoneProgress zone : zones.values()) {
+            if (services.frameMemory().isExceeded()) {
+                zone.discardFrames();
+            }
+            byteCount += zone.countFrameBytes();
+        }
+        frameMemory.addBytes(byteCount - frameMemory.getBytes());
+    }
+
     void disconnect() {
+        frameMemory.releaseBytes();
         AnswerStream closed = stream;
         stream = null;
         commands.clear();

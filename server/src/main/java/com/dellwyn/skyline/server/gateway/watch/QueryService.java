@@ -38,6 +38,9 @@ public final class QueryService implements AutoCloseable {
     /** The streams and their queries take at most this part of the heap. */
     private static final int QUERY_HEAP_DIVISOR = 3;
 
+    /** The same for the frames that are kept for promotions. */
+    private static final int FRAME_HEAP_DIVISOR = 16;
+
     private final List<ScheduledExecutorService> eventLoops;
     private final Executor workers;
     private final WatchServices services;
@@ -79,6 +82,7 @@ public final class QueryService implements AutoCloseable {
                 new SelectorQuota(loads, runtime::getMonotonicNs, maxUnsentBytes / 2),
                 new StreamBudget(ledger.createTransientPool(maxUnsentBytes), runtime.getMonotonicNs()),
                 ledger.createClientPool(ledger.getHeapBytes() / QUERY_HEAP_DIVISOR),
+                ledger.createTransientPool(ledger.getHeapBytes() / FRAME_HEAP_DIVISOR),
                 maxQueriesPerStream);
         ledger.addClientUsage(services.selectorQuota()::getByteCount);
         registry.gauge("skyline.gateway.unsent.bytes", services.streamBudget().pool, BytePool::getHeldBytes);

@@ -83,6 +83,11 @@ final class StreamBudget {
         private int openingCredit;
         private long lastOpeningNs;
         private long lastDrainedNs;
+        private long sentByteCount;
+
+        /** The value of {@link #sentByteCount} at {@link #lastDrainedNs}. */
+        private long drainedByteCount;
+
         private long progressByteCount;
         private long lastProgressNs;
 
@@ -125,6 +130,8 @@ final class StreamBudget {
 
         /** {@code byteCount} is the total since the start of the stream. */
         void setSentBytes(long byteCount, long nowNs) {
+            sentByteCount = byteCount;
+            drainedByteCount = lastDrainedNs == nowNs ? byteCount : drainedByteCount;
             if (byteCount - progressByteCount >= MIN_PROGRESS_BYTES) {
                 progressByteCount = byteCount;
                 lastProgressNs = nowNs;
@@ -188,9 +195,18 @@ final class StreamBudget {
                 return Verdict.KEEP;
             }
             int minResetBytes = stallNs >= 2 * RESET_DELAY_NS ? GRANULE_BYTES : MIN_RESET_BYTES;
-            return stallNs >= RESET_DELAY_NS && unsentByteCount >= minResetBytes
+            return stallNs >= RESET_DELAY_NS && unsentByteCount >= minResetBytes && !isReading(nowNs)
                     ? Verdict.RESET_STREAM
                     : Verdict.SUSPEND_QUERIES;
+        }
+
+        /**
+         * Returns whether the client has read its unsent bytes at the minimum rate on average, and the heap has room for the rest. A
+         * client that serves many streams on one thread reads each in bursts.
+         */
+        private boolean isReading(long nowNs) {
+            long creditNs = BytePool.computeTransferNs(sentByteCount - drainedByteCount);
+            return nowNs - lastDrainedNs < Math.min(MAX_READ_NS, RESET_DELAY_NS + creditNs) && !pool.isHeapFull();
         }
 
         /** The new streams of one connection must not take the room above the limit that those of the others need. */

@@ -20,6 +20,7 @@ record WatchServices(
         SelectorQuota selectorQuota,
         StreamBudget streamBudget,
         BytePool queryMemory,
+        BytePool frameMemory,
         int maxQueriesPerStream) {
     long getMonotonicNs() {
         return runtime.getMonotonicNs();

@@ -27,6 +27,8 @@ final class ZoneProgress {
     /** The deltas of so many cuts are kept, so that a promotion can start from an earlier cut than the client's. */
     private static final int MAX_FRAME_COUNT = 8;
 
+    private static final long BYTES_PER_DELTA = 100;
+
     private static final long FRAME_RETENTION_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** An evaluator is behind once it lacks this many cuts of another, the first of them for one of the next two durations. */
@@ -170,6 +172,21 @@ final class ZoneProgress {
                 received.discardFrame();
             }
         }
+    }
+
+    /** Returns the heap usage of the kept frames. */
+    long countFrameBytes() {
+        long byteCount = 0;
+        for (ReceivedCut received : cuts.subList(Math.max(0, cuts.size() - MAX_FRAME_COUNT), cuts.size())) {
+            ZoneFrame frame = received.frame;
+            byteCount += frame == null ? 0 : frame.getSerializedSize() + BYTES_PER_DELTA * frame.getDeltasCount();
+        }
+        return byteCount;
+    }
+
+    /** Frees memory, at the price of resets if a promotion follows. */
+    void discardFrames() {
+        cuts.forEach(ReceivedCut::discardFrame);
     }
 
     /** Returns how long this evaluator has lacked a cut of {@code other}, or 0 if that is too short to count as a lag. */

@@ -21,6 +21,10 @@ import java.util.concurrent.CompletableFuture;
 /** The calls that a host makes to the hosts of other nodes. For the event loop only, where its futures complete. */
 final class PeerClient {
     private static final int MAX_CONCURRENT_DOWNLOADS = 3;
+
+    /** Concurrent downloads take at most this part of the heap. Each is held twice for a moment. */
+    private static final int DOWNLOAD_HEAP_DIVISOR = 32;
+
     private static final Duration DOWNLOAD_TIMEOUT = Duration.ofMinutes(5);
 
     private final int localNodeId;
@@ -30,6 +34,9 @@ final class PeerClient {
     private final NodeRuntime runtime;
     private final Map<Integer, PeerStream> streams = new HashMap<>();
     private int downloadCount;
+
+    /** The size of the last downloaded snapshot, or a guess before the first. */
+    private long expectedSnapshotBytes = 32 << 20;
 
     PeerClient(int localNodeId, PeerChannels channels, EventLoop loop, PeerTimeouts timeouts, NodeRuntime runtime) {
         this.runtime = runtime;
@@ -54,7 +61,11 @@ final class PeerClient {
 
     /** Snapshots pass through the heap, so only a few are downloaded at once. */
     boolean canDownloadSnapshot() {
-        return downloadCount < MAX_CONCURRENT_DOWNLOADS;
+        return downloadCount
+                < Math.clamp(
+                        runtime.getMaxHeapBytes() / DOWNLOAD_HEAP_DIVISOR / expectedSnapshotBytes,
+                        1,
+                        MAX_CONCURRENT_DOWNLOADS);
     }
 
     /** Fetches the latest snapshot of a group from a node. Cancelling the future cancels the call. */
@@ -69,6 +80,7 @@ final class PeerClient {
         CompletableFuture<Snapshot> snapshot = parts.thenApply(PeerClient::assembleSnapshot);
         var unused = snapshot.whenComplete((result, error) -> {
             downloadCount--;
+            expectedSnapshotBytes = error == null ? Math.max(1, result.getSizeBytes()) : expectedSnapshotBytes;
             context.close();
         });
         return snapshot;

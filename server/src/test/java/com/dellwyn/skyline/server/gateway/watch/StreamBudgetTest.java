@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.server.gateway.watch.StreamBudget.Account;
 import com.dellwyn.skyline.server.gateway.watch.StreamBudget.Verdict;
 import com.dellwyn.skyline.server.memory.BytePool;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,16 @@ class StreamBudgetTest {
         assertThat(stalled.judgeStream(nowNs + 1)).isEqualTo(Verdict.RESET_STREAM);
         openAccount().setUnsentBytes(3 * LIMIT_BYTES, 0);
         assertThat(stalled.judgeStream(nowNs)).isEqualTo(Verdict.RESET_STREAM);
+    }
+
+    @Test
+    void streamThatReadsInBurstsIsNotResetHoweverMuchTheOthersHold() {
+        openAccount().setUnsentBytes(10 * LIMIT_BYTES, 0);
+        stalled.setUnsentBytes(2 * LIMIT_BYTES, 0);
+        stalled.setSentBytes(10 * BytePool.MIN_BYTES_PER_SECOND, 1);
+
+        assertThat(stalled.judgeStream(TimeUnit.SECONDS.toNanos(12))).isEqualTo(Verdict.SUSPEND_QUERIES);
+        assertThat(stalled.judgeStream(TimeUnit.SECONDS.toNanos(13))).isEqualTo(Verdict.RESET_STREAM);
     }
 
     @Test
