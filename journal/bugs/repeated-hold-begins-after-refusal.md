@@ -7,12 +7,12 @@
 **Cause.** A client released an id before it reported a refusal only if an attempt of the same call had an unknown outcome.
 
 **Fix.** A client remembers such ids across calls, until a hold or release with the id succeeds, or for an hour. The command is a new client each time, so it releases a given id after every refusal.
-The console never repeats a request that begins a hold.
+A browser can repeat a request unnoticed (`browser-repeats-update.md`), so there the client releases after every refusal too, and an overload ends with `UNKNOWN`.
 
 **Rejected.** Releasing after every refusal needs no memory, and would also cover a repetition by another client. But a truck keeps only 2,000 ended ids, or no new one while its node is short of memory, and
 then refuses all holds for an hour. Losing dispatchers could block a popular truck.
 
-**Cost.** An id that the command has had refused cannot be used again.
+**Cost.** An id that was refused to the command or in a browser cannot be used again, and counts among the truck's ended ids.
 
 **Limit.** A program that repeats a hold with another client, as after a restart, must release the id itself after a refusal, as with plain HTTP.
 

@@ -36,6 +36,11 @@ export function isOutcomeUnknown(code) {
   return UNKNOWN_OUTCOME_CODES.includes(code);
 }
 
+/** A browser sends a request again if its reused connection fails, and shows only the second response. */
+export function mayHideAttempts() {
+  return globalThis.navigator?.userAgent?.startsWith("Mozilla/") ?? false;
+}
+
 /** @param {string} code */
 export function isRetryable(code) {
   return isOutcomeUnknown(code) || code === "RESOURCE_EXHAUSTED";

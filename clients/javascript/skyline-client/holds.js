@@ -1,6 +1,6 @@
 /** @import {Gateways} from "./gateways.js" */
 /** @import {HoldRequest, HoldResponse} from "./messages.js" */
-import { SkylineError, isOutcomeUnknown } from "./errors.js";
+import { SkylineError, isOutcomeUnknown, mayHideAttempts } from "./errors.js";
 import { ExpiringMap } from "./expiring-map.js";
 
 /** Far below the hour for which a truck remembers an ended `hold_id`. */
@@ -49,6 +49,7 @@ export class Holds {
       return response;
     } catch (cause) {
       const { code, message } = /** @type {SkylineError} */ (cause);
+      hasUnknownOutcome ||= mayHideAttempts() && [...REVERSIBLE_REFUSALS, "RESOURCE_EXHAUSTED"].includes(code);
       if (!this.#unsettled.get(key) && !hasUnknownOutcome && !isOutcomeUnknown(code)) {
         throw cause;
       }

@@ -1,7 +1,7 @@
 /** @import {Gateways} from "./gateways.js" */
 /** @import {ApiError, Update, UpdateResult} from "./messages.js" */
 import { AbandonedTimedUpdates } from "./abandoned-timed-updates.js";
-import { isOutcomeUnknown } from "./errors.js";
+import { isOutcomeUnknown, mayHideAttempts } from "./errors.js";
 import { encodeMessage } from "./json.js";
 
 const MAX_BATCH_UPDATE_COUNT = 5000;
@@ -210,8 +210,7 @@ export class UpdateWriter {
       if (clusterTimeMs) {
         this.#clockOffsetMs = clusterTimeMs - performance.now();
       }
-      // A browser sends a request again if its reused connection fails, and shows only the second response.
-      pending.mayBeApplied ||= error?.code === "RESOURCE_EXHAUSTED" && isBrowser();
+      pending.mayBeApplied ||= error?.code === "RESOURCE_EXHAUSTED" && mayHideAttempts();
       // Attempts with different send times could both apply.
       const isFinal = clusterTimeMs && pending.mayBeApplied && pending.firstSentAtMs !== 0;
       const delayMs = error && this.#gateways.findRetryDelayMs(error.code, pending.attemptCount, pending.deadlineMs);
@@ -287,10 +286,6 @@ export class UpdateWriter {
  */
 function countMaxBytes(text) {
   return text.length + 2 * (text.match(/[\u0080-\uffff]/g)?.length ?? 0);
-}
-
-function isBrowser() {
-  return globalThis.navigator?.userAgent?.startsWith("Mozilla/") ?? false;
 }
 
 /**

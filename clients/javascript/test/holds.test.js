@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { createHoldId } from "@dellwyn/skyline-client";
 import { Proxy } from "./proxy.js";
-import { NODES, PICKUP, createClient, createTruck } from "./support.js";
+import { NODES, PICKUP, createClient, createTruck, imitateUserAgent } from "./support.js";
 
 const client = createClient();
 after(() => client.close());
@@ -67,4 +67,14 @@ test("a proxy's own error code is no refusal", async (context) => {
   const response = await client.holdTruck({ truck_id: "js-proxy-code/a", hold_id: createHoldId() });
 
   assert.equal(response.truck_id, "js-proxy-code/a");
+});
+
+test("a refusal in a browser ends the id, because the browser may have repeated the request", async (context) => {
+  await client.submitUpdate(createTruck("js-browser-hold", "a"));
+  const hold = { truck_id: "js-browser-hold/a", hold_id: createHoldId() };
+  imitateUserAgent(context, "Mozilla/5.0");
+
+  await assert.rejects(client.holdTruck({ ...hold, max_price_per_mile: 1 }), { code: "FAILED_PRECONDITION" });
+
+  await assert.rejects(client.holdTruck(hold), { message: /was released/ });
 });

@@ -46,3 +46,13 @@ export function createTruck(equipment, name, fields) {
     ...fields,
   };
 }
+
+/**
+ * @param {import("node:test").TestContext} context
+ * @param {string} userAgent
+ */
+export function imitateUserAgent(context, userAgent) {
+  const descriptor = Object.getOwnPropertyDescriptor(globalThis, "navigator") ?? { value: undefined };
+  Object.defineProperty(globalThis, "navigator", { value: { userAgent }, configurable: true });
+  context.after(() => Object.defineProperty(globalThis, "navigator", descriptor));
+}

@@ -1,7 +1,7 @@
 // Run by bin/test-clients.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { PICKUP, createClient, createTruck } from "./support.js";
+import { PICKUP, createClient, createTruck, imitateUserAgent } from "./support.js";
 
 const client = createClient({ attemptTimeoutMs: 60_000 });
 const otherClient = createClient();
@@ -185,9 +185,7 @@ for (const [userAgent, expectedCode] of [
   ["Node.js/22", "RESOURCE_EXHAUSTED"],
 ]) {
   test(`an update that is refused until its timeout ends with ${expectedCode} in ${userAgent}`, async (context) => {
-    const descriptor = Object.getOwnPropertyDescriptor(globalThis, "navigator") ?? { value: undefined };
-    Object.defineProperty(globalThis, "navigator", { value: { userAgent }, configurable: true });
-    context.after(() => Object.defineProperty(globalThis, "navigator", descriptor));
+    imitateUserAgent(context, userAgent);
     const newClient = createClient({ timeoutMs: 1 });
     context.after(() => newClient.close());
     const error = { code: "RESOURCE_EXHAUSTED", message: "injected" };

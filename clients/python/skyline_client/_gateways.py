@@ -21,6 +21,9 @@ from ._errors import (
 from ._slowness import SUSPICION_DELAY_SECONDS, SlownessCheck, find_first_suitable
 from ._token_source import TokenSource
 
+# A burst of calls must not use up the file descriptors.
+_MAX_CALL_CONNECTION_COUNT = 100
+
 _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, check_circular=False)
 
 # The statuses of a proxy that say that it has not forwarded the request. The writer halves a batch at INVALID_ARGUMENT.
@@ -41,8 +44,10 @@ def encode_message(message: Mapping[str, object]) -> str:
         raise SkylineError("INVALID_ARGUMENT", f"{message!r:.300} has no JSON form: {cause}") from cause
 
 
-def _create_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
-    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context), timeout=aiohttp.ClientTimeout())
+def _create_session(ssl_context: ssl.SSLContext, max_connection_count: int) -> aiohttp.ClientSession:
+    """max_connection_count applies to each gateway, and 0 means no limit."""
+    connector = aiohttp.TCPConnector(ssl=ssl_context, limit=0, limit_per_host=max_connection_count)
+    return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
 
 
 def _create_headers(token: str | None) -> dict[str, str]:
@@ -79,9 +84,10 @@ class Gateways:
         self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
         self.current_url = random.choice(self._urls)
         ssl_context = ssl_context or ssl.create_default_context()
-        self._call_session = _create_session(ssl_context)
+        self._call_session = _create_session(ssl_context, _MAX_CALL_CONNECTION_COUNT)
         # Slow calls can hold every connection of their pool, which must not delay the watcher's socket and probes.
-        self._watch_session = _create_session(ssl_context)
+        # Long polls and exports use this pool too, because they would hold the connections of calls.
+        self._watch_session = _create_session(ssl_context, 0)
         self._slowness_check = SlownessCheck(self._urls, lambda url: self.is_serving(url, attempt_timeout_seconds))
         self._check_task: asyncio.Task[None] | None = None
         self._urls_by_scope: dict[asyncio.Timeout, str] = {}
@@ -233,11 +239,12 @@ class Gateways:
         url = self.current_url
         attempt_timeout_seconds = self.attempt_timeout_seconds * 2 ** min(timeout_count, 16) + wait_seconds
         timeout_seconds = min(attempt_timeout_seconds, deadline - time.monotonic())
+        session = self._watch_session if is_stream or wait_seconds > 0 else self._call_session
         try:
             async with self.use_gateway(url, wait_seconds + SUSPICION_DELAY_SECONDS):
                 if is_stream:
-                    return (await self._fetch_response(self._call_session, url, path, body, timeout_seconds, True))[0]
-                return json.loads(await self.fetch_body(self._call_session, url, path, body, timeout_seconds))
+                    return (await self._fetch_response(session, url, path, body, timeout_seconds, True))[0]
+                return json.loads(await self.fetch_body(session, url, path, body, timeout_seconds))
         except ValueError as cause:
             self.record_failure(url)
             raise SkylineError("UNKNOWN", f"{url}{path} is not JSON") from cause

@@ -57,3 +57,28 @@ class FeedTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(SkylineError, "after 1 of 2"):
             async for page in client.export_fleet():
                 self.assertEqual(page["cut"], [1])
+
+    async def test_long_polls_hold_no_connection_of_other_calls(self) -> None:
+        polls = asyncio.Semaphore(0)
+        status_request = asyncio.Event()
+
+        async def read_changes(_: web.Request) -> web.Response:
+            polls.release()
+            await status_request.wait()
+            return web.json_response({})
+
+        async def get_status(_: web.Request) -> web.Response:
+            status_request.set()
+            return web.json_response({})
+
+        application = web.Application()
+        application.add_routes([web.post("/v1/changes", read_changes), web.get("/v1/status", get_status)])
+        async with TestServer(application) as gateway, create_client(
+            [str(gateway.make_url(""))], timeout_seconds=30
+        ) as client:
+            calls = asyncio.gather(*(client.read_changes(wait_seconds=60) for _ in range(100)))
+            for _ in range(100):
+                await polls.acquire()
+
+            self.assertEqual(await client.get_status(), {})
+            await calls
