@@ -15,5 +15,6 @@ then refuses all holds for an hour. Losing dispatchers could block a popular tru
 **Cost.** An id that was refused to the command or in a browser cannot be used again, and counts among the truck's ended ids.
 
 **Limit.** A program that repeats a hold with another client, as after a restart, must release the id itself after a refusal, as with plain HTTP.
+`test_refusal_of_a_repetition_by_another_client_ends_the_id` is expected to fail.
 
 **Tests.** `HoldAttemptsTest.refusalMeansThatNoAttemptCanHoldTheTruck`, `HoldsIT.refusalOfACommandWithAGivenIdEndsThatId`, and "a refusal of a call that repeats one with an unknown outcome ends the id" in JavaScript and Python.

@@ -85,3 +85,17 @@ class HoldTest(unittest.IsolatedAsyncioTestCase):
             [str(proxy.make_url(""))], attempt_timeout_seconds=60
         ) as client:
             self.assertEqual(await client.hold_truck("a", "b"), {"truck_id": "a"})
+
+    @unittest.expectedFailure
+    async def test_refusal_of_a_repetition_by_another_client_ends_the_id(self) -> None:
+        await self.client.submit_update(create_truck("py-restarted-hold", "a"))
+        with mock.patch.object(self.client._gateways, "call_with_retries", side_effect=SkylineError("UNAVAILABLE", "")):
+            with self.assertRaises(SkylineError):
+                await self.client.hold_truck("py-restarted-hold/a", "first")
+        other_client = await self.enterAsyncContext(create_client(attempt_timeout_seconds=90))
+
+        with self.assertRaises(SkylineError):
+            await other_client.hold_truck("py-restarted-hold/a", "first", max_price_per_mile=1)
+
+        with self.assertRaisesRegex(SkylineError, "was released"):
+            await self.client.hold_truck("py-restarted-hold/a", "first")
