@@ -17,12 +17,15 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a request's bearer token against the scope in the {@link RouteTable}, before its body is read, and again while it is a stream. */
+/** Checks a request's bearer token against the scope in the {@link RouteTable}, before its body is read. The client decides when the body arrives, so {@link #runAuthorized} checks it again. So does a timer, while the request is a stream. */
 final class AccessControl {
     private static final String BEARER_PREFIX = "bearer ";
 
@@ -32,6 +35,8 @@ final class AccessControl {
     static final AttributeKey<Caller> CALLER = AttributeKey.valueOf(AccessControl.class, "caller");
     private static final AttributeKey<Consumer<Status>> STREAM_END =
             AttributeKey.valueOf(AccessControl.class, "streamEnd");
+    private static final AttributeKey<Supplier<Status>> RECHECK = AttributeKey.valueOf(AccessControl.class, "recheck");
+    private static final Set<Scope> READ_SCOPES = Set.of(Scope.QUERY, Scope.FEED, Scope.MONITOR);
     private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(1);
 
     private final @Nullable TokenVerifier verifier;
@@ -55,6 +60,31 @@ final class AccessControl {
         context.setAttr(STREAM_END, streamEnd);
     }
 
+    /**
+     * Starts {@code call} if the request's token is still valid. A read, which may be a long poll, also fails if the token
+     * is invalid at its end. Other calls finish, so that UNAUTHENTICATED implies no effect.
+     */
+    static <T> CompletableFuture<T> runAuthorized(ServiceRequestContext context, Supplier<CompletableFuture<T>> call) {
+        Supplier<Status> recheck = context.attr(RECHECK);
+        if (recheck == null) {
+            return call.get();
+        }
+        requireOk(recheck.get());
+        if (!READ_SCOPES.contains(RouteTable.getRule(context).scope())) {
+            return call.get();
+        }
+        return call.get().thenApply(response -> {
+            requireOk(recheck.get());
+            return response;
+        });
+    }
+
+    private static void requireOk(Status status) {
+        if (!status.isOk()) {
+            throw status.asRuntimeException();
+        }
+    }
+
     /** Decorates every route. */
     HttpResponse serveAuthorized(HttpService delegate, ServiceRequestContext context, HttpRequest request)
             throws Exception {
@@ -64,16 +94,25 @@ final class AccessControl {
             return delegate.serve(context, request);
         }
         Optional<String> token = findToken(request.headers());
-        Status status = authorizeRequest(context, token, scope);
+        Supplier<Status> check = () -> {
+            Status result = authorizeRequest(context, token, scope);
+            if (!result.isOk()) {
+                audit.logRefusal(context, context.attr(CALLER), result);
+            }
+            return result;
+        };
+        Status status = check.get();
         if (!status.isOk()) {
-            audit.logRefusal(context, context.attr(CALLER), status);
             return Errors.createRefusal(request, status);
         }
         if (scope == Scope.HOLD || scope == Scope.ADMIN) {
             audit.logCall(context, getCaller(context));
         }
-        if (rule.isStream() && verifier != null) {
-            startRechecks(context, token, scope);
+        if (verifier != null) {
+            context.setAttr(RECHECK, check);
+            if (rule.isStream()) {
+                startRechecks(context, check);
+            }
         }
         return delegate.serve(context, request);
     }
@@ -86,12 +125,12 @@ final class AccessControl {
         }
     }
 
-    private void startRechecks(ServiceRequestContext context, Optional<String> token, Scope scope) {
+    private static void startRechecks(ServiceRequestContext context, Supplier<Status> check) {
         AtomicBoolean hasEnded = new AtomicBoolean();
         Future<?> rechecks = TaskGuard.repeatTask(context.eventLoop().withoutContext(), RECHECK_INTERVAL, () -> {
-            Status status = authorizeRequest(context, token, scope);
-            if (!status.isOk() && !hasEnded.getAndSet(true)) {
-                audit.logRefusal(context, getCaller(context), status);
+            Status status = hasEnded.get() ? Status.OK : check.get();
+            if (!status.isOk()) {
+                hasEnded.set(true);
                 Consumer<Status> streamEnd = context.attr(STREAM_END);
                 if (streamEnd == null) {
                     context.cancel(status.asRuntimeException());

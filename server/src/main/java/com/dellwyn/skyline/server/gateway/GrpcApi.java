@@ -45,6 +45,7 @@ import com.dellwyn.skyline.server.gateway.watch.SlicedExecutor;
 import com.dellwyn.skyline.server.router.Fleet;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoop;
@@ -189,6 +190,8 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     private <P> CompletableFuture<Void> sendPages(
             StreamObserver<P> responses, Supplier<CompletableFuture<Fleet.Export<P>>> opener) {
         PageWriter<P> writer = new PageWriter<>((ServerCallStreamObserver<P>) responses);
+        // Cancelling the request would discard the status together with the pages that a slow client has yet to read.
+        AccessControl.setStreamEnd(ServiceRequestContext.current(), writer::fail);
         return ExportPump.copyPages(opener, pageReads, workers, writer::writePage)
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
@@ -237,7 +240,9 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
                 context.eventLoop().withoutContext(),
                 eventLoop -> new SlicedExecutor(eventLoop, queries::getMonotonicNs));
         var _ = RequestBudget.holdUntilDone(
-                        context, CompletableFuture.completedFuture(call).thenCompose(Supplier::get))
+                        context,
+                        CompletableFuture.completedFuture(call)
+                                .thenCompose(pendingCall -> AccessControl.runAuthorized(context, pendingCall)))
                 .whenCompleteAsync(
                         (response, failure) -> {
                             if (failure == null) {
@@ -256,6 +261,7 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     private static final class PageWriter<P> {
         private final ServerCallStreamObserver<P> responses;
         private volatile CompletableFuture<Boolean> readiness = new CompletableFuture<>();
+        private volatile Status endStatus = Status.OK;
 
         PageWriter(ServerCallStreamObserver<P> responses) {
             this.responses = responses;
@@ -266,12 +272,21 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
         CompletableFuture<?> writePage(P page) {
             CompletableFuture<Boolean> next = new CompletableFuture<>();
             readiness = next;
-            if (responses.isCancelled()) {
+            Status status = endStatus;
+            if (!status.isOk()) {
+                next.completeExceptionally(status.asRuntimeException());
+            } else if (responses.isCancelled()) {
                 next.cancel(false);
             } else {
                 responses.onNext(page);
             }
             return next;
+        }
+
+        /** Ends the call with {@code status} after the pages that are already written. */
+        void fail(Status status) {
+            endStatus = status;
+            readiness.completeExceptionally(status.asRuntimeException());
         }
     }
 }

@@ -273,7 +273,10 @@ final class HttpApi {
                             try {
                                 return context.log().isComplete()
                                         ? CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException())
-                                        : handler.apply(body.content().array());
+                                        : AccessControl.runAuthorized(
+                                                context,
+                                                () -> handler.apply(
+                                                        body.content().array()));
                             } finally {
                                 decoderPermits.release();
                             }

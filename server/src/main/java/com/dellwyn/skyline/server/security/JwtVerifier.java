@@ -28,12 +28,14 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.nio.charset.StandardCharsets;
 import java.text.ParseException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,11 @@ public final class JwtVerifier implements TokenVerifier {
     /** A cause may quote a claim, and a status must fit in the client's limit on headers. */
     private static final int MAX_CAUSE_LENGTH = 300;
 
+    private static final double MAX_TIME_SECONDS = 9e15;
+
+    /** A refusal is not permanent, because nbf may pass. */
+    private static final Duration REFUSAL_LIFETIME = Duration.ofSeconds(1);
+
     private static final long MAX_CACHED_CHARACTER_COUNT =
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
 
@@ -58,9 +65,14 @@ public final class JwtVerifier implements TokenVerifier {
     /** One of {@code possibleKeys} has signed the token. */
     private record VerifiedToken(Caller caller, Instant expiry, List<JWK> possibleKeys) {}
 
-    /** The cache is replaced with the keys, so that no token outlives the key that signed it. */
+    private record RefusedToken(Status status, Instant checkTime) {}
+
+    /** The caches are replaced with the keys, so that no token outlives the key that signed it. */
     private record KeyState(
-            JWKSet keys, DefaultJWTProcessor<SecurityContext> processor, Cache<String, VerifiedToken> cache) {}
+            JWKSet keys,
+            DefaultJWTProcessor<SecurityContext> processor,
+            Cache<String, VerifiedToken> cache,
+            Cache<String, RefusedToken> refusals) {}
 
     private final String issuer;
     private final String audience;
@@ -108,7 +120,12 @@ public final class JwtVerifier implements TokenVerifier {
             cache.putAll(Maps.filterValues(
                     current.cache().asMap(), verified -> keys.getKeys().containsAll(verified.possibleKeys())));
         }
-        state = new KeyState(keys, processor, cache);
+        // A separate cache, because anyone can fill it.
+        Cache<String, RefusedToken> refusals = CacheBuilder.newBuilder()
+                .maximumWeight(MAX_CACHED_CHARACTER_COUNT / 8)
+                .<String, RefusedToken>weigher((token, _) -> token.length() + 2 * MAX_CAUSE_LENGTH)
+                .build();
+        state = new KeyState(keys, processor, cache, refusals);
     }
 
     @Override
@@ -121,13 +138,27 @@ public final class JwtVerifier implements TokenVerifier {
         }
         VerifiedToken verified = current.cache().getIfPresent(token);
         if (verified == null) {
-            verified = parseToken(token, current);
+            verified = parseUnlessRefused(token, current);
             current.cache().put(token, verified);
         }
         if (!clock.instant().isBefore(verified.expiry())) {
             throw createRefusal("it expired at " + verified.expiry());
         }
         return verified.caller();
+    }
+
+    private VerifiedToken parseUnlessRefused(String token, KeyState current) {
+        Instant now = clock.instant();
+        RefusedToken refused = current.refusals().getIfPresent(token);
+        if (refused != null && Duration.between(refused.checkTime(), now).abs().compareTo(REFUSAL_LIFETIME) < 0) {
+            throw refused.status().asRuntimeException();
+        }
+        try {
+            return parseToken(token, current);
+        } catch (StatusRuntimeException e) {
+            current.refusals().put(token, new RefusedToken(e.getStatus(), now));
+            throw e;
+        }
     }
 
     private static VerifiedToken parseToken(String token, KeyState state) {
@@ -153,11 +184,22 @@ public final class JwtVerifier implements TokenVerifier {
         if (claims.getExpirationTime() == null) {
             throw createRefusal("exp must be a number");
         }
+        requireTimesInRange(jwt);
         Set<Scope> scopes = parseScopes(claims);
         return new VerifiedToken(
                 new Caller("jwt:" + subject, scopes, scopes.contains(Scope.CARRIER) ? parseCarrierId(claims) : ""),
                 claims.getExpirationTime().toInstant(),
                 new JWKSelector(JWKMatcher.forJWSHeader(jwt.getHeader())).select(state.keys()));
+    }
+
+    /** The parser converts the times to milliseconds without a check for overflow. */
+    private static void requireTimesInRange(SignedJWT jwt) {
+        Map<String, Object> payload = jwt.getPayload().toJSONObject();
+        for (String name : List.of("exp", "nbf")) {
+            if (payload.get(name) instanceof Number seconds && Math.abs(seconds.doubleValue()) > MAX_TIME_SECONDS) {
+                throw createRefusal("%s is %s, but must be a Unix time in seconds".formatted(name, seconds));
+            }
+        }
     }
 
     private static String parseCarrierId(JWTClaimsSet claims) {

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 /** The current certificates and static tokens of a node's {@code security_dir}. */
 public final class SecurityDirectory implements TokenVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(SecurityDirectory.class);
+    private static final int MAX_LOGGED_PROBLEM_COUNT = 10;
 
     private final TlsFiles gatewayFiles;
     private final PeerTls peerTls = new PeerTls();
@@ -43,7 +44,12 @@ public final class SecurityDirectory implements TokenVerifier {
                     requireReadable(tokenFile);
                     return TokenTable.load(tokenFile);
                 },
-                _ -> {});
+                table -> table.getProblems().stream()
+                        .limit(MAX_LOGGED_PROBLEM_COUNT)
+                        .forEach(problem -> LOG.warn("{}: {}, so it grants nothing", tokenFile, problem)));
+        if (!tokens.get().getProblems().isEmpty()) {
+            throw new IOException(tokenFile + ": " + tokens.get().getProblems().getFirst());
+        }
         publicKeyPair = new WatchedFiles<>(
                 List.of(
                         gatewayFiles.certificate(),
@@ -75,7 +81,10 @@ public final class SecurityDirectory implements TokenVerifier {
     }
 
     public boolean isReloadFailing() {
-        return peerIdentity.isFailing() || tokens.isFailing() || publicKeyPair.isFailing();
+        return peerIdentity.isFailing()
+                || tokens.isFailing()
+                || !tokens.get().getProblems().isEmpty()
+                || publicKeyPair.isFailing();
     }
 
     /** Returns the end of each certificate in use in Unix seconds, by the name of its file without the extension. */

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
@@ -21,6 +22,7 @@ import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import io.grpc.Status;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -36,6 +38,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JwtVerifierTest {
     private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
@@ -186,6 +190,49 @@ class JwtVerifierTest {
             assertThat(source.isFailing().getAsBoolean()).isFalse();
             assertThatThrownBy(() -> urlVerifier.verifyToken(token)).hasMessageStartingWith("UNAUTHENTICATED");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"kty\": \"EC\", \"crv\": \"P-256\"}", "{\"kty\": \"RSA\"}", "{}", "null", "7", "[]"})
+    void unusableEntryDoesNotKeepAWithdrawnKey(String entry, @TempDir Path directory) throws Exception {
+        Path file = Files.writeString(directory.resolve("jwks.json"), new JWKSet(ecKey).toString());
+        JwksSource source = JwksSource.watchFile(file, verifier);
+
+        Files.writeString(file, "{\"keys\": [%s, %s]}".formatted(entry, rsaKey.toPublicJWK()));
+        source.poll().run();
+        source.poll().run();
+
+        assertRefused(signToken(createClaims()), "no matching key");
+        assertThat(verifier.verifyToken(signToken(createClaims(), rsaKey, JWSAlgorithm.RS256))
+                        .subject())
+                .isEqualTo("jwt:alice");
+    }
+
+    @Test
+    void keyOnAnotherCurveDoesNotHideTheNextKey(@TempDir Path directory) throws Exception {
+        JWK otherKey = new ECKeyGenerator(Curve.P_384).keyID("ec").generate();
+        Path file = Files.writeString(directory.resolve("jwks.json"), new JWKSet(List.of(otherKey, ecKey)).toString());
+
+        var _ = JwksSource.watchFile(file, verifier);
+
+        assertThat(verifier.verifyToken(signToken(createClaims())).subject()).isEqualTo("jwt:alice");
+    }
+
+    @Test
+    void timeThatOverflowsInMillisecondsIsRefused() throws Exception {
+        assertRefused(signToken(createClaims().claim("exp", -10_000_000_000_000_000L)), "exp");
+        assertRefused(signToken(createClaims().claim("nbf", 10_000_000_000_000_000L)), "nbf");
+    }
+
+    @Test
+    void repeatedTokenIsRefusedWithoutAnotherCheckUntilItMayHaveBecomeValid() throws Exception {
+        String token = signToken(createClaims().notBeforeTime(Date.from(START.plusSeconds(120))));
+        Status first = Status.fromThrowable(catchThrowable(() -> verifier.verifyToken(token)));
+
+        assertThat(Status.fromThrowable(catchThrowable(() -> verifier.verifyToken(token))))
+                .isSameAs(first);
+        now = START.plusSeconds(61);
+        assertThat(verifier.verifyToken(token).subject()).isEqualTo("jwt:alice");
     }
 
     private void assertRefused(String token, String expectedCause) {

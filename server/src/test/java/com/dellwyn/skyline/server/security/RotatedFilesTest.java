@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.math.BigInteger;
@@ -15,6 +16,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
 import java.util.Date;
 import java.util.Locale;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -46,18 +48,21 @@ class RotatedFilesTest {
     }
 
     @Test
-    void keyThatIsNoHashIsRefusedAndNotPrinted() {
-        assertThatIOException()
-                .isThrownBy(() -> loadTokens(TOKEN + "=read"))
-                .withMessageContaining("64 hexadecimal digits")
-                .withMessageNotContaining(TOKEN);
+    void keyThatIsNoHashIsRefusedAndNotPrinted() throws IOException {
+        assertThat(loadTokens(TOKEN + "=read").getProblems())
+                .singleElement(InstanceOfAssertFactories.STRING)
+                .contains("line 1", "64 hexadecimal digits")
+                .doesNotContain(TOKEN);
     }
 
     @Test
-    void hashWithTwoLevelsIsRefused() {
-        assertThatIOException()
-                .isThrownBy(() -> loadTokens(HASH + "=read\n" + HASH.toUpperCase(Locale.ROOT) + "=admin"))
-                .withMessageContaining("two access levels");
+    void hashWithTwoLevelsIsRefused() throws IOException {
+        TokenTable table = loadTokens(HASH + "=read\n" + HASH.toUpperCase(Locale.ROOT) + "=admin");
+
+        assertThat(table.getProblems())
+                .singleElement(InstanceOfAssertFactories.STRING)
+                .contains("two access levels");
+        assertThatThrownBy(() -> table.verifyToken(TOKEN)).hasMessageStartingWith("UNAUTHENTICATED");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +85,34 @@ class SecurityDirectoryTest {
         Files.writeString(hashFile, hashes);
         reloadFiles();
         assertThat(security.isReloadFailing()).isFalse();
+    }
+
+    @Test
+    void invalidLinesDelayNoRevocation() throws IOException {
+        Files.writeString(
+                hashFile,
+                Files.readString(hashFile).replaceAll(".*=admin admin", "").replace("=write", "=none")
+                        + "abc=reader\n\\u12\n# caf\u00e9\n",
+                StandardCharsets.ISO_8859_1);
+
+        reloadFiles();
+
+        assertThatThrownBy(() -> verifyToken("admin")).hasMessageStartingWith("UNAUTHENTICATED");
+        assertThatThrownBy(() -> verifyToken("write")).hasMessageStartingWith("UNAUTHENTICATED");
+        assertThat(verifyToken("read").subject()).isEqualTo("token:read");
+        assertThat(security.isReloadFailing()).isTrue();
+    }
+
+    @Test
+    void errorOfALineWithATokenDoesNotQuoteIt() throws IOException {
+        for (String line : List.of("alice=admin_secret", "admin_secret=admin", "0".repeat(64) + "=admin_secret")) {
+            Files.writeString(hashFile, "\n" + line);
+
+            assertThatIOException()
+                    .isThrownBy(() -> new SecurityDirectory(directory))
+                    .withMessageNotContaining("admin_secret")
+                    .withMessageContainingAll("token-hashes.properties", "line 2");
+        }
     }
 
     @Test
