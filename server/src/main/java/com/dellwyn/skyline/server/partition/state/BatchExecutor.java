@@ -11,6 +11,8 @@ import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.proto.partition.UpdateId;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
@@ -148,7 +150,9 @@ final class BatchExecutor {
                         forbidsGrowth && needsMemory(slot, row, update) ? Outcome.NO_MEMORY : admitUpdate(id, update);
             }
             if (admission == Outcome.SEND_TIME_REFUSED) {
-                result.setAcceptedSendTimeMs(writers.getAcceptedSendTimeMs(command.getTimeMs()));
+                long carrierTimeMs = writers.getCarrierWatermarkMs(getCarrierHash(update)) + 1;
+                result.setAcceptedSendTimeMs(
+                        writers.getAcceptedSendTimeMs(Math.max(command.getTimeMs(), carrierTimeMs)));
             }
             if (admission != Outcome.APPLIED && admission != Outcome.SUPERSEDED) {
                 result.addOutcomes(admission);
@@ -210,18 +214,44 @@ final class BatchExecutor {
         if (!update.hasId()) {
             return Outcome.APPLIED;
         }
-        boolean acceptsSendTime = state.getRules().admitSendTime(update.getId());
+        long carrierHash = getCarrierHash(update);
+        boolean acceptsSendTime = state.getRules().admitSendTime(update.getId())
+                && update.getId().getFirstSentAtMs() > writers.getCarrierWatermarkMs(carrierHash);
+        long scopeHash = getScopeHash(carrierHash);
+        UpdateId updateId = CarrierWriters.scopeId(update.getId(), scopeHash);
         if (update.hasTimeMs()) {
-            writers.cancelUpdates(id, update.getId(), acceptsSendTime, state.getAgeMs());
+            writers.cancelUpdates(id, updateId, scopeHash, acceptsSendTime, state.getAgeMs());
             return Outcome.APPLIED;
         }
-        return writers.admitUpdate(id, update.getId(), acceptsSendTime, state.getAgeMs());
+        if (carrierHash != CarrierWriters.NO_CARRIER) {
+            // An earlier attempt may have been in an entry of the other format, here or at the truck's former owner.
+            UpdateId otherId =
+                    scopeHash == carrierHash ? update.getId() : CarrierWriters.scopeId(update.getId(), carrierHash);
+            Outcome outcome = writers.checkEarlierAttempts(id, otherId);
+            if (outcome != Outcome.APPLIED) {
+                return outcome;
+            }
+        }
+        return writers.admitUpdate(id, updateId, scopeHash, acceptsSendTime, state.getAgeMs());
+    }
+
+    private static long getCarrierHash(FieldUpdate update) {
+        return update.hasRequiredCarrierId()
+                ? CarrierWriters.hashCarrier(update.getRequiredCarrierId())
+                : CarrierWriters.NO_CARRIER;
+    }
+
+    /** Before format 8, all writers have one scope. */
+    private long getScopeHash(long carrierHash) {
+        return state.getFormatVersion() >= VersionRange.VERSION_8 ? carrierHash : CarrierWriters.NO_CARRIER;
     }
 
     private boolean needsMemory(int slot, byte[] row, FieldUpdate update) {
+        long scopeHash = getScopeHash(getCarrierHash(update));
         return slot == RowTable.NO_SLOT
                 || enlargesRow(row, update)
-                || (update.hasId() && writers.exceedsReserve(update.getId()));
+                || (update.hasId()
+                        && writers.exceedsReserve(CarrierWriters.scopeId(update.getId(), scopeHash), scopeHash));
     }
 
     private boolean enlargesRow(byte[] row, FieldUpdate update) {

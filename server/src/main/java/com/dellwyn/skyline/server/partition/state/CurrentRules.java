@@ -134,7 +134,11 @@ public final class CurrentRules implements FormatRules {
             return RestoredRows.restoreRow(row, false, update, command, state);
         }
         FieldUpdate ordered = SourcePositions.raiseTimes(row, update);
-        byte[] merged = update.hasTimeMs() ? applyTimedUpdate(row, ordered) : applyUntimedUpdate(row, update);
+        byte[] lowered = CarrierTimes.lowerTimesAtTransfer(row, ordered, command.getTimeMs(), state.getAgeMs());
+        byte[] merged = update.hasTimeMs() ? applyTimedUpdate(lowered, ordered) : applyUntimedUpdate(lowered, update);
+        if (merged != row && state.getFormatVersion() >= VersionRange.VERSION_8) {
+            CarrierTimes.updateFlag(merged, update, command.getTimeMs());
+        }
         byte[] next = SourcePositions.recordUpdate(row, merged, ordered, update.getTimeMs());
         long sentAtMs = update.getId().getFirstSentAtMs();
         if (update.hasId() && sentAtMs > Rows.getSendTimeMs(row) && admitSendTime(update.getId())) {
@@ -160,7 +164,9 @@ public final class CurrentRules implements FormatRules {
                 ClockRules.isUnconfirmed(command) ? row : FutureTimes.correctTimes(row, observedAtMs, nowMs, ageMs);
         byte[] next = UpdateRules.mergeUpdate(corrected, update, nowMs, ageMs);
         if (next != corrected) {
-            Rows.setVerifiedTimeMs(next, Math.max(Rows.getVerifiedTimeMs(row), observedAtMs));
+            boolean isUnverified =
+                    CarrierTimes.isAhead(update, nowMs) && state.getFormatVersion() >= VersionRange.VERSION_8;
+            Rows.setVerifiedTimeMs(next, Math.max(Rows.getVerifiedTimeMs(row), isUnverified ? nowMs : observedAtMs));
             if (Rows.getTimeMs(next, Field.FIXES) > Rows.getTimeMs(corrected, Field.FIXES)) {
                 state.createPositionExpiry(command.getPositionTtlMs()).recordArrival(next, nowMs);
             }

@@ -18,7 +18,10 @@ public final class FutureTimes {
     /** Returns {@code row} with every correction that a client's time, {@code observedAtMs}, supports. */
     static byte[] correctTimes(byte[] row, long observedAtMs, long nowMs, long ageMs) {
         byte[] corrected = correctRow(row, observedAtMs, nowMs, ageMs);
-        return Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG) ? correctStep(corrected, observedAtMs, nowMs, ageMs) : corrected;
+        // A carrier's future time is not verified, but is no sign of a step.
+        return Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG) && !Rows.hasFlag(row, Rows.CARRIER_TIME_FLAG)
+                ? correctStep(corrected, observedAtMs, nowMs, ageMs)
+                : corrected;
     }
 
     /**
@@ -51,7 +54,12 @@ public final class FutureTimes {
         if (observedAtMs < lastUpdateMs - MAX_CLOCK_LEAD_MS || observedAtMs > nowMs + MAX_CLOCK_LEAD_MS) {
             return row;
         }
-        return lowerRow(row, Math.max(nowMs, Rows.getVerifiedTimeMs(row)), lastUpdateMs);
+        return lowerUnverifiedTimes(row, nowMs, ageMs);
+    }
+
+    /** Returns a copy of {@code row} with its future times above the verified one at the moment of its last update. */
+    static byte[] lowerUnverifiedTimes(byte[] row, long nowMs, long ageMs) {
+        return lowerRow(row, Math.max(nowMs, Rows.getVerifiedTimeMs(row)), computeLastUpdateMs(row, nowMs, ageMs));
     }
 
     /** The age never runs faster than real time, so the result is not too early. */

@@ -47,6 +47,9 @@ public final class Rows {
     /** An earlier format has expired the removal's tombstone. It still supersedes older values, but partial updates end it. */
     public static final int REMOVAL_EXPIRED_FLAG = 16;
 
+    /** Since format 8: a carrier has sent a time that may still be in the future. See {@link CarrierTimes}. */
+    static final int CARRIER_TIME_FLAG = 32;
+
     /** Some time of the row was read from a server's clock. */
     public static final int CLOCK_TIME_FLAG = 64;
 

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Deduplicates the numbered updates of clients, which have no time to make their retries idempotent. A writer numbers
@@ -26,7 +27,8 @@ import java.util.TreeMap;
  * lower, or a higher floor and the truck in the writer's filter. A handoff therefore needs no other writers.
  *
  * <p>For each executed update of an evicted writer, the owner's watermark is at least its {@code first_sent_at_ms}, and
- * no update up to the watermark is executed. That holds whatever any clock says.
+ * no update up to the watermark is executed. That holds whatever any clock says. For a carrier's writer, that is the higher
+ * of the partition's watermark and the one in {@link CarrierWriters}.
  */
 public final class Writers {
     private static final long RETENTION_MS = Duration.ofHours(1).toMillis();
@@ -64,6 +66,7 @@ public final class Writers {
 
     private static final class Writer {
         final long id;
+        final long carrierHash;
 
         /** By the hash of a truck's id, the highest executed number. */
         final Long2LongOpenHashMap lastNumbers = new Long2LongOpenHashMap(1);
@@ -79,13 +82,15 @@ public final class Writers {
         /** The highest {@code first_sent_at_ms} of an executed update, or 0. */
         long newestSentAtMs;
 
-        Writer(long id) {
+        Writer(long id, long carrierHash) {
             this.id = id;
+            this.carrierHash = carrierHash;
         }
 
         WriterState createState(Map<Long, Long> numbers, long filter, long ageMs) {
             return WriterState.newBuilder()
                     .setWriterId(id)
+                    .setCarrierHash(carrierHash)
                     .setFloorNumber(floorNumber)
                     .setIdleMs(ageMs - lastUseAgeMs)
                     .putAllLastNumbers(new TreeMap<>(numbers))
@@ -122,6 +127,8 @@ public final class Writers {
     }
 
     private final Map<Long, Writer> writers = new HashMap<>();
+    private final CarrierWriters carriers = new CarrierWriters();
+    private int carrierWriterCount;
     private long numberCount;
     private long watermarkMs;
 
@@ -131,7 +138,7 @@ public final class Writers {
      * Records the update and returns APPLIED if it is to be executed. Otherwise returns SUPERSEDED, FORGOTTEN or
      * SEND_TIME_REFUSED.
      */
-    Outcome admitUpdate(ByteString truckId, UpdateId id, boolean acceptsSendTime, long ageMs) {
+    Outcome admitUpdate(ByteString truckId, UpdateId id, long carrierHash, boolean acceptsSendTime, long ageMs) {
         long truckHash = TruckIds.computeHash(truckId);
         if (!acceptsSendTime) {
             Writer known = writers.get(id.getWriterId());
@@ -139,7 +146,7 @@ public final class Writers {
                     ? Outcome.SUPERSEDED
                     : Outcome.SEND_TIME_REFUSED;
         }
-        Writer writer = advanceWriter(id.getWriterId(), id.getFirstPendingNumber(), ageMs);
+        Writer writer = advanceWriter(id.getWriterId(), carrierHash, id.getFirstPendingNumber(), ageMs);
         if (id.getNumber() < writer.floorNumber) {
             return Outcome.FORGOTTEN;
         }
@@ -150,10 +157,24 @@ public final class Writers {
         return Outcome.APPLIED;
     }
 
+    /** Like {@link #admitUpdate}, but records nothing, and ignores a writer that has executed no update as recent as {@code id}. */
+    Outcome checkEarlierAttempts(ByteString truckId, UpdateId id) {
+        Writer writer = writers.get(id.getWriterId());
+        if (writer == null || id.getFirstSentAtMs() > writer.newestSentAtMs) {
+            return Outcome.APPLIED;
+        }
+        if (id.getNumber() < writer.floorNumber) {
+            return Outcome.FORGOTTEN;
+        }
+        return id.getNumber() <= writer.lastNumbers.getOrDefault(TruckIds.computeHash(truckId), -1)
+                ? Outcome.SUPERSEDED
+                : Outcome.APPLIED;
+    }
+
     /** Records the truck's updates up to {@code id} as executed, so that an attempt that is still on its way is not. */
-    void cancelUpdates(ByteString truckId, UpdateId id, boolean acceptsSendTime, long ageMs) {
+    void cancelUpdates(ByteString truckId, UpdateId id, long carrierHash, boolean acceptsSendTime, long ageMs) {
         if (acceptsSendTime) {
-            Writer writer = advanceWriter(id.getWriterId(), id.getFirstPendingNumber(), ageMs);
+            Writer writer = advanceWriter(id.getWriterId(), carrierHash, id.getFirstPendingNumber(), ageMs);
             // Also below the floor, because a handoff copies only the writers that know the truck.
             raiseNumber(writer, TruckIds.computeHash(truckId), id.getNumber());
             writer.newestSentAtMs = Math.max(writer.newestSentAtMs, id.getFirstSentAtMs());
@@ -173,11 +194,15 @@ public final class Writers {
         return watermarkMs;
     }
 
+    long getCarrierWatermarkMs(long carrierHash) {
+        return carriers.getWatermarkMs(carrierHash);
+    }
+
     /** Returns a bound on the {@code first_sent_at_ms} of every executed update of the partition's trucks. */
     long getNewestSendTimeMs() {
         return writers.values().stream()
                 .mapToLong(writer -> writer.newestSentAtMs)
-                .reduce(watermarkMs, Math::max);
+                .reduce(Math.max(watermarkMs, carriers.getHighestWatermarkMs()), Math::max);
     }
 
     /** Refuses every attempt that was first sent up to {@code sentAtMs}. */
@@ -185,9 +210,10 @@ public final class Writers {
         watermarkMs = Math.max(watermarkMs, sentAtMs);
     }
 
-    /** Returns whether {@code id} adds a writer beyond {@link #RESERVED_WRITER_COUNT}. */
-    boolean exceedsReserve(UpdateId id) {
-        return writers.size() >= RESERVED_WRITER_COUNT && !writers.containsKey(id.getWriterId());
+    /** Returns whether {@code id} adds a writer beyond {@link #RESERVED_WRITER_COUNT}. Carriers cannot use up the reserve of others. */
+    boolean exceedsReserve(UpdateId id, long carrierHash) {
+        int writerCount = writers.size() - (carrierHash == CarrierWriters.NO_CARRIER ? carrierWriterCount : 0);
+        return writerCount >= RESERVED_WRITER_COUNT && !writers.containsKey(id.getWriterId());
     }
 
     /** Returns what the next owner of {@code truckIds} needs: the writers that may have updated one of them. */
@@ -205,6 +231,7 @@ public final class Writers {
                 states.add(writer.createState(numbers, filter, ageMs));
             }
         }
+        states.addAll(carriers.copyWatermarks(ageMs));
         return states;
     }
 
@@ -220,17 +247,25 @@ public final class Writers {
             numberCount += writer.lastNumbers.size();
         }
         writers.values().removeIf(writer -> writer.lastNumbers.isEmpty() && writer.truckFilter == 0);
+        recountCarrierWriters();
     }
 
     List<WriterState> copyStates(long ageMs) {
-        return listNewestFirst().stream()
-                .map(writer -> writer.createState(writer.lastNumbers, writer.truckFilter, ageMs))
+        return Stream.concat(
+                        listByPriority().stream()
+                                .map(writer -> writer.createState(writer.lastNumbers, writer.truckFilter, ageMs)),
+                        carriers.copyWatermarks(ageMs).stream())
                 .toList();
     }
 
     void mergeStates(List<WriterState> states, long ageMs) {
         for (WriterState state : states) {
-            Writer writer = advanceWriter(state.getWriterId(), state.getFloorNumber(), ageMs - state.getIdleMs());
+            if (state.getEvicted()) {
+                carriers.raiseWatermark(state.getCarrierHash(), state.getNewestSentAtMs(), ageMs - state.getIdleMs());
+                continue;
+            }
+            Writer writer = advanceWriter(
+                    state.getWriterId(), state.getCarrierHash(), state.getFloorNumber(), ageMs - state.getIdleMs());
             writer.truckFilter |= state.getTruckFilter();
             writer.newestSentAtMs = Math.max(writer.newestSentAtMs, state.getNewestSentAtMs());
             state.getLastNumbersMap().forEach((hash, number) -> raiseNumber(writer, hash, number));
@@ -246,7 +281,7 @@ public final class Writers {
         int bulkWriterCount = 0;
         long pendingCount = 0;
         numberCount = 0;
-        for (Writer writer : listNewestFirst()) {
+        for (Writer writer : listByPriority()) {
             long idleMs = ageMs - writer.lastUseAgeMs;
             // Only an entry of an earlier format can lack a send time.
             boolean exceedsBulkLimit = writer.truckFilter != 0
@@ -254,7 +289,11 @@ public final class Writers {
                     && ++bulkWriterCount
                             > (idleMs > MIN_RETRY_WINDOW_MS ? MAX_IDLE_BULK_WRITER_COUNT : MAX_BULK_WRITER_COUNT);
             if (exceedsBulkLimit || ++writerCount > MAX_WRITER_COUNT || idleMs > RETENTION_MS) {
-                raiseWatermark(writer.newestSentAtMs);
+                if (writer.carrierHash == CarrierWriters.NO_CARRIER || idleMs > RETENTION_MS) {
+                    raiseWatermark(writer.newestSentAtMs);
+                } else {
+                    carriers.raiseWatermark(writer.carrierHash, writer.newestSentAtMs, writer.lastUseAgeMs);
+                }
                 writers.remove(writer.id);
                 continue;
             }
@@ -271,15 +310,28 @@ public final class Writers {
             writer.lastNumbers.trim();
             numberCount += numbers.size();
         }
+        raiseWatermark(carriers.removeWatermarksBefore(ageMs - RETENTION_MS));
+        recountCarrierWriters();
     }
 
     /** Returns an estimate of the heap usage. */
     public long getByteCount() {
-        return (long) writers.size() * WRITER_BYTES + numberCount * NUMBER_BYTES;
+        return (long) writers.size() * WRITER_BYTES + numberCount * NUMBER_BYTES + carriers.getByteCount();
     }
 
-    private Writer advanceWriter(long writerId, long floorNumber, long useAgeMs) {
-        Writer writer = writers.computeIfAbsent(writerId, Writer::new);
+    private void recountCarrierWriters() {
+        carrierWriterCount = (int) writers.values().stream()
+                .filter(writer -> writer.carrierHash != CarrierWriters.NO_CARRIER)
+                .count();
+    }
+
+    private Writer advanceWriter(long writerId, long carrierHash, long floorNumber, long useAgeMs) {
+        Writer writer = writers.get(writerId);
+        if (writer == null) {
+            writer = new Writer(writerId, carrierHash);
+            writers.put(writerId, writer);
+            carrierWriterCount += carrierHash == CarrierWriters.NO_CARRIER ? 0 : 1;
+        }
         writer.floorNumber = Math.max(writer.floorNumber, floorNumber);
         writer.lastUseAgeMs = Math.max(writer.lastUseAgeMs, useAgeMs);
         return writer;
@@ -309,9 +361,16 @@ public final class Writers {
         return mask;
     }
 
-    private List<Writer> listNewestFirst() {
+    /** The limits apply in this order: the writers of no carrier, then each carrier's from the smallest, each the newest first. */
+    private List<Writer> listByPriority() {
+        Long2LongOpenHashMap byteCounts = new Long2LongOpenHashMap();
+        for (Writer writer : writers.values()) {
+            byteCounts.addTo(writer.carrierHash, WRITER_BYTES + (long) writer.lastNumbers.size() * NUMBER_BYTES);
+        }
+        byteCounts.remove(CarrierWriters.NO_CARRIER);
         return writers.values().stream()
-                .sorted(Comparator.<Writer>comparingLong(writer -> -writer.lastUseAgeMs)
+                .sorted(Comparator.<Writer>comparingLong(writer -> byteCounts.get(writer.carrierHash))
+                        .thenComparingLong(writer -> -writer.lastUseAgeMs)
                         .thenComparingLong(writer -> writer.id))
                 .toList();
     }

@@ -29,7 +29,12 @@ class WritersTest {
     @Test
     void handoffSelectsWritersWhoseNumbersExceedThePartitionsLimit() {
         for (int truckIndex = 0; truckIndex < 60_000; truckIndex++) {
-            writers.admitUpdate(ByteString.copyFromUtf8("T" + truckIndex), createUpdateId(truckIndex), true, 0);
+            writers.admitUpdate(
+                    ByteString.copyFromUtf8("T" + truckIndex),
+                    createUpdateId(truckIndex),
+                    CarrierWriters.NO_CARRIER,
+                    true,
+                    0);
         }
         writers.pruneIfDue(0, 122_000);
 
@@ -39,7 +44,7 @@ class WritersTest {
             target.mergeStates(writers.copyForTrucks(List.of(truckId), 122_000), 0);
 
             assertThat(target.getByteCount()).isLessThan(writers.getByteCount() / 100);
-            assertThat(target.admitUpdate(truckId, createUpdateId(truckIndex), true, 0))
+            assertThat(target.admitUpdate(truckId, createUpdateId(truckIndex), CarrierWriters.NO_CARRIER, true, 0))
                     .isNotEqualTo(Outcome.APPLIED);
         }
     }
@@ -56,6 +61,7 @@ class WritersTest {
         return writers.admitUpdate(
                 ByteString.copyFromUtf8("T" + number),
                 UpdateId.newBuilder().setNumber(number).build(),
+                CarrierWriters.NO_CARRIER,
                 true,
                 ageMs);
     }
