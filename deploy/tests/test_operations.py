@@ -28,6 +28,7 @@ DEPLOY = Path(__file__).resolve().parent.parent
 SKYLINE = str(DEPLOY.parent / "bin/skyline")
 QUERY: Query = {"pickup": {"lat": 41.88, "lon": -87.63}, "threshold": 0.3}
 TIMEOUT_SECONDS = 180
+SHORT_TIMEOUT = "location = /v1/changes { proxy_read_timeout 100ms; proxy_pass http://skyline; }"
 # Neither local clusters nor the kernel assign these, so none is taken before its server starts.
 CANDIDATE_PORTS = iter(range(random.randrange(8400, 8900), 9000))
 
@@ -42,7 +43,7 @@ def find_free_port() -> int:
     raise RuntimeError("no port below 9000 is free")
 
 
-def fetch_text(url: str) -> str:
+def fetch_text(url: str | urllib.request.Request) -> str:
     """Returns empty text for any failure."""
     try:
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=10) as response:
@@ -111,10 +112,10 @@ class OperationsTest(unittest.TestCase):
                 finally:
                     process.send_signal(signal.SIGKILL if name.startswith("node") else signal.SIGTERM)
 
-    def start_proxy(self, name: str) -> tuple[str, str]:
+    def start_proxy(self, name: str, edit_config: Callable[[str], str] = str) -> tuple[str, str]:
         """Returns the proxy's URLs for HTTP and for gRPC."""
         http_address, grpc_address = (f"127.0.0.1:{find_free_port()}" for _ in range(2))
-        text = next((DEPLOY / "proxies").glob(f"{name}.*")).read_text()
+        text = edit_config(next((DEPLOY / "proxies").glob(f"{name}.*")).read_text())
         text = text.replace("127.0.0.1:8080", http_address).replace("127.0.0.1:8081", grpc_address)
         for index, url in enumerate(self.node_urls):
             text = text.replace(f"127.0.0.1:{7400 + index}", url.removeprefix("http://"))
@@ -182,6 +183,38 @@ class OperationsTest(unittest.TestCase):
 
     def test_rolling_restart_behind_nginx_fails_no_request(self) -> None:
         self.check_proxy("nginx")
+
+    def test_haproxy_serves_status_without_a_majority(self) -> None:
+        http_url, _ = self.start_proxy("haproxy")
+        for index in (1, 2):
+            self.nodes[index].kill()
+            self.nodes[index].wait()
+        try:
+            log = self.directory / "haproxy.log"
+            wait_until("the failed checks", lambda: "backend 'skyline_http' has no server" in log.read_text())
+
+            wait_until("a status", lambda: '"problems"' in fetch_text(http_url + "/v1/status"))
+            self.assertEqual(fetch_text(self.node_urls[0] + "/readyz?scope=node"), "ok\n")
+        finally:
+            self.nodes.update({index: self.start_node(index) for index in (1, 2)})
+            for index in self.nodes:
+                self.wait_until_ready(index)
+
+    def test_requests_that_time_out_disable_no_gateway_in_nginx(self) -> None:
+        http_url, _ = self.start_proxy("nginx", lambda text: text.replace("server {", "server {\n" + SHORT_TIMEOUT, 1))
+        poll = urllib.request.Request(http_url + "/v1/changes", json.dumps({"wait_ms": 60_000}).encode())
+
+        for _ in self.node_urls:
+            self.assertEqual(fetch_text(poll), "")
+
+        self.assertEqual(fetch_text(http_url + "/healthz"), "ok\n")
+
+    def test_nginx_passes_a_request_of_over_one_megabyte(self) -> None:
+        http_url, _ = self.start_proxy("nginx")
+        body = json.dumps(QUERY) + " " * (2 << 20)
+        request = urllib.request.Request(http_url + "/v1/skyline", body.encode())
+
+        wait_until("an answer", lambda: '"cut"' in fetch_text(request))
 
     def test_sighup_does_not_stop_a_node(self) -> None:
         self.nodes[0].send_signal(signal.SIGHUP)

@@ -136,7 +136,8 @@ final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
                 .addInt("grpc-status", status.getCode().value())
                 .add(
                         "grpc-message",
-                        GRPC_MESSAGE_ESCAPER.escape(Objects.requireNonNullElse(status.getDescription(), "")))
+                        GRPC_MESSAGE_ESCAPER.escape(Statuses.abbreviateDescription(
+                                Objects.requireNonNullElse(status.getDescription(), ""))))
                 .endOfStream(true)
                 .build();
     }

@@ -137,7 +137,7 @@ public final class GatewayRole implements AutoCloseable {
                     budget,
                     partialCommands);
             grpc.addHealthAndReflection(createHealthService());
-            OperatorRoutes.addProbes(builder, this::checkReadiness);
+            OperatorRoutes.addProbes(builder, this::checkReadiness, this::checkNodeReadiness);
             OperatorRoutes.addReachability(builder, queries::checkReachability);
             registry.getPrometheusRegistry().register(new ClusterGauges(admin::getClusterLoad));
             OperatorRoutes.addMetrics(builder, registry, workers);
@@ -215,22 +215,31 @@ public final class GatewayRole implements AutoCloseable {
     }
 
     private Status checkReadiness() {
+        Status nodeStatus = checkNodeReadiness();
         if (drain.isAnnounced()) {
-            return Status.UNAVAILABLE.withDescription("the gateway is shutting down");
+            return nodeStatus;
         }
         Status status = queries.checkReadiness();
-        boolean hasRejoined = admin.hasRejoined();
-        if (hasRejoined && admin.hasLoadedZones()) {
+        if (nodeStatus.isOk() && admin.hasLoadedZones()) {
             return status;
         }
         queries.restartRecovery();
-        if (!hasRejoined) {
-            return Status.UNAVAILABLE.withDescription(
-                    admin.hasStorageFailure()
-                            ? "the node's replicas cannot use data_dir, and status names the cause"
-                            : "the node's replicas have not rejoined their groups");
+        if (!nodeStatus.isOk()) {
+            return nodeStatus;
         }
         return status.isOk() ? Status.UNAVAILABLE.withDescription(LOADING_ZONES_REASON) : status;
+    }
+
+    private Status checkNodeReadiness() {
+        if (drain.isAnnounced()) {
+            return Status.UNAVAILABLE.withDescription("the gateway is shutting down");
+        }
+        return admin.hasRejoined()
+                ? Status.OK
+                : Status.UNAVAILABLE.withDescription(
+                        admin.hasStorageFailure()
+                                ? "the node's replicas cannot use data_dir, and status names the cause"
+                                : "the node's replicas have not rejoined their groups");
     }
 
     private void stopEventLoops() {

@@ -26,9 +26,20 @@ public final class OperatorRoutes {
     }
 
     public static void addProbes(ServerBuilder builder, Supplier<Status> readinessCheck) {
+        addProbes(builder, readinessCheck, readinessCheck);
+    }
+
+    /** {@code nodeCheck} answers {@code /readyz?scope=node}, and must not depend on other nodes' failures. */
+    static void addProbes(ServerBuilder builder, Supplier<Status> readinessCheck, Supplier<Status> nodeCheck) {
         addProbe(builder, "/healthz", (_, _) -> HttpResponse.of("ok\n"));
-        addProbe(builder, "/readyz", (_, _) -> {
-            Status readiness = readinessCheck.get();
+        addProbe(builder, "/readyz", (context, _) -> {
+            Status readiness = switch (context.queryParam("scope")) {
+                case null -> readinessCheck.get();
+                case "node" -> nodeCheck.get();
+                case String scope ->
+                    Status.INVALID_ARGUMENT.withDescription(
+                            "scope is \"%s\", but must be node or absent".formatted(scope));
+            };
             return readiness.isOk()
                     ? HttpResponse.of("ok\n")
                     : Errors.createResponse(readiness).toHttpResponse();

@@ -58,7 +58,6 @@ final class RouteTable {
 
         for (String pattern : List.of(
                 "/healthz",
-                "/readyz",
                 "/reachz",
                 OpenApiDocument.PATH,
                 "/grpc.health.v1.Health/Check",
@@ -67,6 +66,7 @@ final class RouteTable {
                 "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo")) {
             RULES_BY_PATTERN.put(pattern, new Rule(null, List.of(), false, null));
         }
+        RULES_BY_PATTERN.put("/readyz", new Rule(null, List.of("scope"), false, null));
         // The route of a node whose gateway has not started.
         RULES_BY_PATTERN.put("/*", SELF_CHECKED);
         RULES_BY_PATTERN.put(ConsoleRoute.PATH_REGEX, SELF_CHECKED);

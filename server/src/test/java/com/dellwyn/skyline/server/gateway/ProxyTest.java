@@ -4,6 +4,8 @@ import static com.dellwyn.skyline.server.gateway.GatewayFixture.waitUntilAsserte
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.SkylineRequest;
 import com.linecorp.armeria.client.BlockingWebClient;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpMethod;
@@ -78,6 +80,38 @@ class ProxyTest {
         assertThat(fixture.sendRequest("/v1/updates", body, "Content-Encoding", "gzip")
                         .body())
                 .contains("Content-Encoding");
+    }
+
+    @Test
+    void readinessOfTheNodeIgnoresAnUnreachablePartition() throws Exception {
+        fixture.fleet.isPartitionOneReachable = false;
+        waitUntilAsserted(
+                () -> assertThat(fixture.sendRequest("/readyz", null).body()).contains("a partition"));
+
+        assertThat(fixture.sendRequest("/readyz?scope=node", null).statusCode()).isEqualTo(200);
+        fixture.admin.hasRejoined = false;
+        assertThat(fixture.sendRequest("/readyz?scope=node", null).statusCode()).isEqualTo(503);
+    }
+
+    /** gRPC puts an error's message in a header, whose size proxies and libraries limit. */
+    @Test
+    void errorQuotesOnlyPartOfALongValue() {
+        RequestHeaders headers = RequestHeaders.builder(HttpMethod.POST, "/skyline.v1.Skyline/GetStatus")
+                .add("content-type", "application/grpc")
+                .add("origin", "https://" + "x".repeat(5_000))
+                .build();
+        SkylineRequest request = SkylineRequest.newBuilder()
+                .setPickup(Pickup.newBuilder().setLat(41).setLon(-88))
+                .setThreshold(0.5)
+                .setLimit(1)
+                .setOrderBy("€".repeat(50_000))
+                .build();
+
+        assertThat(client.execute(headers).headers().get("grpc-message"))
+                .hasSizeLessThan(1_000)
+                .contains("allowed_origins");
+        assertThatThrownBy(() -> fixture.createBlockingStub().querySkyline(request))
+                .hasMessageStartingWith("INVALID_ARGUMENT: order_by");
     }
 
     @Test
