@@ -46,3 +46,20 @@ storageClassName: {{ . }}
 resources:
   requests: { storage: {{ .size }} }
 {{- end }}
+
+{{- /* Describes the release's init job in the Kubernetes cluster, or is empty. */ -}}
+{{- define "skyline.findInitJob" -}}
+{{- $pattern := printf "^%s-init(-[0-9]+)?$" (regexQuoteMeta .Release.Name) }}
+{{- $found := dict }}
+{{- range (lookup "batch/v1" "Job" .Release.Namespace "").items }}
+{{- if and (regexMatch $pattern .metadata.name) (not $found.hasSucceeded) }}
+{{- $pod := .spec.template.spec }}
+{{- $found = dict
+      "name" .metadata.name
+      "hasSucceeded" (gt (int (dig "status" "succeeded" 0 .)) 0)
+      "image" (first $pod.containers).image
+      "securitySecret" (last $pod.volumes).secret.secretName }}
+{{- end }}
+{{- end }}
+{{- with $found }}{{ toYaml . }}{{ end }}
+{{- end }}

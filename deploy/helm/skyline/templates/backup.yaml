@@ -8,6 +8,27 @@ metadata:
     helm.sh/resource-policy: keep
 spec: {{- include "skyline.claimSpec" .Values.backup.storage | nindent 2 }}
 ---
+# With WaitForFirstConsumer storage, "helm install --wait" would otherwise wait for the first backup to bind the claim.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: {{ .Release.Name }}-bind-backups-{{ sha256sum .Values.image | trunc 8 }}
+  labels: {{- include "skyline.labels" . | nindent 4 }}
+spec:
+  template:
+    spec:
+      {{- include "skyline.podSettings" . | nindent 6 }}
+      restartPolicy: Never
+      containers:
+        - name: bind
+          {{- include "skyline.containerSettings" . | nindent 10 }}
+          command: [test, -w, /backups]
+          volumeMounts:
+            - { name: backups, mountPath: /backups }
+      volumes:
+        - name: backups
+          persistentVolumeClaim: { claimName: {{ .Release.Name }}-backups }
+---
 apiVersion: batch/v1
 kind: CronJob
 metadata:

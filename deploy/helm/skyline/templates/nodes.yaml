@@ -1,3 +1,12 @@
+{{- /* A Parallel StatefulSet restarts its pods even if one with a lower index is down, which would cost the majority. */ -}}
+{{- $running := lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
+{{- $job := include "skyline.findInitJob" . | fromYaml }}
+{{- if and $running (or (not $job) $job.hasSucceeded) (not .Values.allowUnreadyNodes) }}
+{{- $readyCount := int (dig "status" "readyReplicas" 0 $running) }}
+{{- if lt $readyCount (int $running.spec.replicas) }}
+{{- fail (printf "%d of %d nodes are ready, so an upgrade could stop a majority; repair the others, or set allowUnreadyNodes if this upgrade is the repair" $readyCount (int $running.spec.replicas)) }}
+{{- end }}
+{{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -32,20 +41,28 @@ spec:
           env:
             - name: POD_NAME
               valueFrom: { fieldRef: { fieldPath: metadata.name } }
+            {{- if and (dig "requests" "cpu" "" .Values.resources) (not (dig "limits" "cpu" "" .Values.resources)) }}
+            # Without a limit, the JVM would count the host's cores.
+            - name: CORE_COUNT
+              valueFrom: { resourceFieldRef: { resource: requests.cpu } }
+            - { name: JAVA_TOOL_OPTIONS, value: "-XX:ActiveProcessorCount=$(CORE_COUNT)" }
+            {{- end }}
           ports:
             - { name: api, containerPort: 7400 }
             - { name: peer, containerPort: 7401 }
-          # The port stays closed while a node opens its replicas.
+          # An update continues only once the restarted node reaches every partition. That can wait for an operator, for a day.
           startupProbe:
-            httpGet: { path: /healthz, port: api, scheme: HTTPS }
+            httpGet: { path: /readyz, port: api, scheme: HTTPS }
             periodSeconds: 2
-            failureThreshold: 300
+            timeoutSeconds: 2
+            failureThreshold: 43200
           livenessProbe:
             httpGet: { path: /healthz, port: api, scheme: HTTPS }
             timeoutSeconds: 5
             failureThreshold: 6
+          # The outage of one partition must not remove every node from the service.
           readinessProbe:
-            httpGet: { path: /readyz, port: api, scheme: HTTPS }
+            httpGet: { path: "/readyz?scope=node", port: api, scheme: HTTPS }
             periodSeconds: 2
             timeoutSeconds: 2
           resources: {{- toYaml .Values.resources | nindent 12 }}
