@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 
 /** A gateway's side of one request for the changes of all partitions. It blocks. See docs/dev/change-feed.md. */
 final class FleetFeed {
-    /** As stored. The message stays below the 4 MiB that gRPC clients accept by default. */
+    /** As stored. A larger block is alone in its page, so the message stays below the 4 MiB that gRPC clients accept by default. */
     private static final int PAGE_BYTES = 1 << 20;
 
     private static final int MIN_READ_BYTES = 16 << 10;

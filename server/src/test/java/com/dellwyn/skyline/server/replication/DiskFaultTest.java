@@ -3,10 +3,14 @@ package com.dellwyn.skyline.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Bytes;
 import io.grpc.Status;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -268,6 +272,55 @@ class DiskFaultTest {
                 TestGroup.createWait().until(stateMachine::isLeading);
                 assertThat(stateMachine.getValues()).containsExactly((long) groupId);
             }
+        }
+    }
+
+    @Test
+    void corruptEntryOfAnIdleGroupIsReplacedByASnapshot() throws IOException {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            Replica<Long> idle = group.cluster.getHost(1).openReplica(3, List.of(1), new ListStateMachine());
+            byte[] command = ListStateMachine.encodeCommand(0x0123456789abcdefL, 8);
+            TestGroup.createWait().until(() -> TestGroup.getFailureCode(idle.propose(command)) == Status.Code.OK);
+            Path segment =
+                    TestFiles.listSegments(group.cluster.getDataDirectory(1)).getFirst();
+            try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+                file.write(ByteBuffer.allocate(command.length), Bytes.indexOf(Files.readAllBytes(segment), command));
+            }
+
+            group.write(2_500);
+
+            TestGroup.createWait().until(() -> Files.notExists(segment));
+            assertThat(group.getCount(1, "skyline.raft.disk.errors")).isOne();
+            group.stopNode(1);
+            group.startNode(1);
+            ListStateMachine restarted = new ListStateMachine();
+            group.cluster.getHost(1).openReplica(3, List.of(1), restarted);
+            TestGroup.createWait().until(restarted::isLeading);
+            assertThat(restarted.getValues()).containsExactly(0x0123456789abcdefL);
+        }
+    }
+
+    @Test
+    void repairedCorruptionIsDeletedAndDamagesNoLaterGroup() throws IOException {
+        try (TestGroup group = new TestGroup(directory, 1, 2, 3)) {
+            group.write(20);
+            group.awaitConvergence();
+            for (int nodeId : List.of(1, 2)) {
+                group.stopNode(nodeId);
+                Path segment = TestFiles.listSegments(group.cluster.getDataDirectory(nodeId))
+                        .getFirst();
+                TestFiles.corruptFirstSegment(group.cluster.getDataDirectory(nodeId));
+                group.startNode(nodeId);
+                group.awaitConvergence();
+                TestGroup.createWait().until(() -> Files.notExists(segment));
+            }
+
+            List<Replica<Long>> added = Stream.of(1, 2, 3)
+                    .map(nodeId ->
+                            group.cluster.getHost(nodeId).openReplica(3, List.of(1, 2, 3), new ListStateMachine()))
+                    .toList();
+
+            TestGroup.createWait().until(() -> added.stream().allMatch(Replica::isCaughtUp));
         }
     }
 

@@ -233,7 +233,7 @@ public final class ChangeFeed {
         return readPage(after, appliedSequence, 0);
     }
 
-    /** The page has at least one block, and otherwise about {@code requestedByteCount}. 0 requests the maximum. */
+    /** The page has at least one block, and otherwise at most {@code requestedByteCount}. 0 requests the maximum. */
     public synchronized FeedPage readPage(long after, long appliedSequence, int requestedByteCount) {
         int maxByteCount =
                 requestedByteCount > 0 ? Math.min(requestedByteCount, FeedSegment.PAGE_BYTES) : FeedSegment.PAGE_BYTES;
@@ -392,13 +392,16 @@ public final class ChangeFeed {
         long position = after;
         int byteCount = 0;
         for (Entry entry : queue) {
-            if (entry.previousSequence() > position || entry.sequence() > limit || byteCount >= maxByteCount) {
+            if (entry.previousSequence() > position || entry.sequence() > limit) {
                 break;
             }
             if (entry.sequence() > position) {
+                byteCount += FeedBlocks.computeLength(entry);
+                if (byteCount > maxByteCount && !entries.isEmpty()) {
+                    break;
+                }
                 entries.add(entry);
                 position = entry.sequence();
-                byteCount += FeedBlocks.computeLength(entry);
             }
         }
         return entries;

@@ -23,7 +23,7 @@ public final class FeedMerger {
     private final ChangePage.Builder page = ChangePage.newBuilder();
     private int remainingByteCount;
 
-    /** {@code after} is a closed cut. The last block may exceed {@code maxByteCount}. */
+    /** {@code after} is a closed cut. Only the first block with changes may exceed {@code maxByteCount}. */
     public FeedMerger(long[] after, int maxByteCount) {
         cut = after.clone();
         remainingByteCount = maxByteCount;
@@ -65,9 +65,12 @@ public final class FeedMerger {
                 return;
             }
             FeedBlocks.Block block = pendingBlocks.get(oldestPartition).remove();
+            remainingByteCount -= block.byteCount();
+            if (remainingByteCount < 0 && page.getChangesCount() > 0) {
+                return;
+            }
             page.addAllChanges(block.decodeChanges(oldestPartition));
             cut[oldestPartition] = block.sequence();
-            remainingByteCount -= block.byteCount();
         }
     }
 

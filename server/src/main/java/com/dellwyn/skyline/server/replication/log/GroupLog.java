@@ -84,11 +84,14 @@ public final class GroupLog {
 
     public void markRepaired() {
         if (state.damaged || state.joining) {
+            LogRecords.appendRepaired(log, groupId);
+            if (state.damaged) {
+                damageEndAddress = log.getEndAddress();
+            }
             state.damaged = false;
             state.isDamageRecorded = false;
             state.joining = false;
             state.blank = false;
-            LogRecords.appendRepaired(log, groupId);
         }
     }
 
@@ -97,7 +100,7 @@ public final class GroupLog {
      * may then be the only copy of entries, and they are the only evidence of the damage.
      */
     boolean needsAllSegments() {
-        return state.damaged && !(state.isDamageRecorded && log.isSynced(damageEndAddress));
+        return (state.damaged && !state.isDamageRecorded) || !log.isSynced(damageEndAddress);
     }
 
     /** Returns whether recovery needs a record before {@code address}. */

@@ -12,6 +12,9 @@ import java.util.List;
  * <p>Each entry record names the term of its predecessor, and counts only if it links to the log so far. By Raft's log
  * matching property, whatever records survive corruption then form a log that some leader once had. A record that
  * conflicts with an entry truncates the log there, so truncation needs no record of its own.
+ *
+ * <p>Invariant: the addresses of the entries rise with their indices, as a replay needs them. So an entry that is stored twice
+ * keeps its first record, on which the records of its successors may depend.
  */
 public final class GroupState {
     public static final int NO_VOTE = -1;
@@ -32,6 +35,9 @@ public final class GroupState {
     /** The disk had no record of the group at a start, and the replica has not caught up since. Implies {@link #joining}. */
     public boolean blank;
 
+    /** An entry keeps a corrupt segment, which only a later snapshot frees. */
+    public boolean needsSnapshot;
+
     private final List<Entry> entries = new ArrayList<>();
     private RaftPosition snapshotPosition = Positions.ZERO;
     private long entryBytes;
@@ -45,11 +51,8 @@ public final class GroupState {
         if (index > getLastIndex() + 1 || getTerm(index - 1) != previousTerm) {
             return false;
         }
-        int listIndex = toListIndex(index);
-        if (index <= getLastIndex() && getTerm(index) == entry.term()) {
-            entries.set(listIndex, entry);
-        } else {
-            removeEntries(listIndex, entries.size());
+        if (index > getLastIndex() || getTerm(index) != entry.term()) {
+            removeEntries(toListIndex(index), entries.size());
             entries.add(entry);
             entryBytes += entry.payload().length + ENTRY_OVERHEAD_BYTES;
         }
@@ -63,6 +66,7 @@ public final class GroupState {
             boolean matchesLog = index <= getLastIndex() && getTerm(index) == position.getTerm();
             removeEntries(0, matchesLog ? toListIndex(index) + 1 : entries.size());
             snapshotPosition = position;
+            needsSnapshot = false;
         }
     }
 

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -27,7 +28,12 @@ public final class LogStore {
     private final WriteAheadLog log;
     private final StorageOptions options;
     private final ReplicationMetrics metrics;
-    private final boolean corrupt;
+    /** The start has found corruption, and some group has not caught up since. A group without records may have had some. */
+    private boolean corrupt;
+
+    /** If the start has found corruption, the end of its segments, in which every later start would find it again. Else 0. */
+    private final long corruptEndAddress;
+
     /** No segment is deleted before the records that replace its content are durable. */
     private long replacementEndAddress;
 
@@ -56,6 +62,7 @@ public final class LogStore {
                 new SegmentWriter(directory, nodeId, options.disk(), metrics, runtime),
                 options);
         corrupt = records.isCorrupt();
+        corruptEndAddress = corrupt ? log.getEndAddress() : 0;
         records.finishReplay()
                 .forEach((groupId, state) -> groups.put(groupId, new GroupLog(groupId, state, log, metrics.entries())));
         appendTerms();
@@ -105,32 +112,39 @@ public final class LogStore {
 
     /**
      * Does one step of compaction, and returns a segment file that the caller must delete. If a slow or idle group
-     * keeps the log at over twice its live size, that group's entries are copied to the end of the log.
+     * keeps the log at over twice its live size, that group's entries are copied to the end of the log. Corrupt
+     * segments are freed by snapshots, and those that the start has found are not retained after their repair.
      */
     public Optional<Path> compactLog() {
+        corrupt = corrupt && (groups.isEmpty() || groups.values().stream().anyMatch(group -> group.getState().damaged));
         long closedBytes = log.getClosedBytes();
         long retainedBytes = (long) RETAINED_SEGMENT_COUNT * options.segmentBytes();
-        if (closedBytes <= retainedBytes
+        boolean isRepairedSegment =
+                !corrupt && closedBytes > 0 && log.getOldestSegmentEndAddress() <= corruptEndAddress;
+        if ((closedBytes <= retainedBytes && !isRepairedSegment)
                 || !log.isSynced(replacementEndAddress)
                 || groups.values().stream().anyMatch(GroupLog::needsAllSegments)) {
             return Optional.empty();
         }
         long endAddress = log.getOldestSegmentEndAddress();
-        Optional<GroupLog> blockingGroup = groups.values().stream()
+        List<GroupLog> blockingGroups = groups.values().stream()
                 .filter(group -> group.hasEntryBefore(endAddress))
-                .findAny();
-        if (blockingGroup.isEmpty()) {
+                .toList();
+        if (blockingGroups.isEmpty()) {
             return Optional.of(log.removeOldestSegment());
+        }
+        if (isRepairedSegment || endAddress == unreadableSegmentEndAddress) {
+            blockingGroups.forEach(group -> group.getState().needsSnapshot = true);
         }
         long liveBytes = groups.values().stream()
                 .mapToLong(group -> group.getState().getEntryBytes())
                 .sum();
         if (closedBytes > 2 * liveBytes + 2 * retainedBytes && endAddress != unreadableSegmentEndAddress) {
             try {
-                blockingGroup.get().relocateEntries();
+                blockingGroups.getFirst().relocateEntries();
                 replacementEndAddress = log.getEndAddress();
             } catch (IOException e) {
-                LOG.error("Cannot compact the log until the next snapshot or restart", e);
+                LOG.error("Cannot read an entry of the log, so a snapshot replaces it", e);
                 metrics.diskErrors().increment();
                 unreadableSegmentEndAddress = endAddress;
             }

@@ -66,7 +66,7 @@ final class Snapshotter {
         GroupState stored = group.getLog().getState();
         long intervalBytes =
                 (long) (Math.max(snapshotBytes, host.options().minSnapshotIntervalBytes()) * intervalFactor);
-        boolean isDue = stored.getEntryBytes() >= intervalBytes
+        boolean isDue = (stored.needsSnapshot || stored.getEntryBytes() >= intervalBytes)
                 && state.lastApplied() > stored.getSnapshotPosition().getIndex();
         if ((isDue || (snapshotRequested && state.lastApplied() > 0))
                 && host.snapshots().isIdle()

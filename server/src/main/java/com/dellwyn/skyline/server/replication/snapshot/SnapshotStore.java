@@ -3,8 +3,10 @@ package com.dellwyn.skyline.server.replication.snapshot;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.replication.EventLoop;
 import com.dellwyn.skyline.server.replication.ReplicationMetrics;
+import com.dellwyn.skyline.server.replication.log.SegmentFormat;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -89,11 +91,19 @@ public final class SnapshotStore {
         });
     }
 
-    /** Syncs the directory too: after a power loss, a gap in the segment numbers would count as corruption. */
+    /**
+     * Also deletes the earlier segments, whose deletion may have failed, and syncs the directory after each. A gap in the
+     * segment numbers would count as corruption.
+     */
     public void deleteSegment(Path file) {
         var unused = submitTask(() -> {
-            Files.deleteIfExists(file);
-            AtomicFiles.syncPath(requireNonNull(file.getParent()));
+            Path directory = requireNonNull(file.getParent());
+            for (Path segment : Disk.listFiles(directory, SegmentFormat.SUFFIX)) {
+                if (segment.compareTo(file) <= 0) {
+                    Files.delete(segment);
+                    AtomicFiles.syncPath(directory);
+                }
+            }
             return true;
         });
     }

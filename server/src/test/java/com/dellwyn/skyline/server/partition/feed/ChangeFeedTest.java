@@ -117,6 +117,26 @@ class ChangeFeedTest {
     }
 
     @Test
+    void blockThatExceedsAPageIsAloneInIt() {
+        byte[] row = Arrays.copyOf(
+                TruckRecord.allocate(new byte[] {'T'}, new byte[0], 0, 0, TruckRecord.MAX_FIX_COUNT), 700);
+        disk.isFull = true;
+        feed.addEntry(new ChangeFeed.Entry(0, 1, List.of(row), new EntryHeader(1, Map.of())));
+        feed.addEntry(new ChangeFeed.Entry(1, 2, Collections.nCopies(2_000, row), new EntryHeader(2, Map.of())));
+        List<FeedBlocks.Block> blocks = new ArrayList<>(FeedBlocks.splitPage(feed.readPage(0, 1)));
+        blocks.addAll(FeedBlocks.splitPage(feed.readPage(1, 2)));
+
+        for (int after = 0; after < 2; after++) {
+            FeedMerger merger = new FeedMerger(new long[] {after}, FeedSegment.PAGE_BYTES);
+            merger.addBlocks(0, blocks.subList(after, 2));
+            merger.mergeBlocks();
+
+            assertThat(merger.buildPage().getThroughList()).containsExactly(after + 1L);
+            assertThat(feed.readPage(after, 2).getThrough()).isEqualTo(after + 1);
+        }
+    }
+
+    @Test
     void changesThatTheLogHasSkippedAreDeletedAndCountAsAGap() throws IOException {
         addEntries(feed, 0, 10);
         addEntries(feed, 20, 30);

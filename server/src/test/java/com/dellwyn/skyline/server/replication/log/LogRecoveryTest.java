@@ -128,6 +128,29 @@ class LogRecoveryTest {
         assertThat(recoverLog(directory, 1).damaged()).isTrue();
     }
 
+    /** A repair stores the entries of the second segment again, and is interrupted before those of the third. */
+    @Test
+    void compactionKeepsTheEntriesThatFollowAnInterruptedRepair() throws IOException {
+        Map<Integer, RaftPosition> snapshots = Map.of(GROUP_ID, Positions.of(1, 100));
+        for (int start = 0; start < 2; start++) {
+            startAndCompact(snapshots, LogRecoveryTest::appendCommand);
+        }
+        startAndCompact(Map.of(), group -> {
+            group.getState().advanceSnapshot(snapshots.get(GROUP_ID));
+            appendCommand(group);
+        });
+        for (int start = 0; start < 4; start++) {
+            startAndCompact(snapshots, GroupLog::markRepaired);
+            LogStore store = openStore(directory, 1, snapshots);
+            appendCommand(store.openGroup(GROUP_ID + 1));
+            store.getWriteAheadLog().close();
+        }
+
+        LogStore store = openStore(directory, 1, snapshots);
+        store.getWriteAheadLog().close();
+        assertThat(store.openGroup(GROUP_ID).getState().getLastIndex()).isEqualTo(102);
+    }
+
     /** Returns the number of segments that compaction deletes after {@code action}. */
     private int startAndCompact(Map<Integer, RaftPosition> snapshots, Consumer<GroupLog> action) throws IOException {
         LogStore store = openStore(directory, 1, snapshots);
