@@ -100,7 +100,7 @@ final class FeedMaintenance implements AutoCloseable {
         var quota = new FeedQuota();
         TaskGuard.repeatTask(writer, QUOTA_INTERVAL, () -> quota.enforceQuota(feeds.get()));
         var scrubber = new FeedScrubber(feeds, runtime::getMonotonicMs);
-        TaskGuard.repeatTask(repairer, REPAIR_INTERVAL, scrubber::verifyNextPages);
+        TaskGuard.repeatTask(repairer, FeedScrubber.STEP_INTERVAL, scrubber::verifyNextPages);
     }
 
     @Override

@@ -12,11 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskFaultTest {
     @TempDir
@@ -222,8 +225,9 @@ class DiskFaultTest {
         }
     }
 
-    @Test
-    void soleMemberNoticesCorruptionOfItsLastAcknowledgedCommandAfterCrash() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soleMemberNoticesCorruptionOfItsLastAcknowledgedCommandAfterCrash(boolean truncates) throws IOException {
         try (TestGroup group = new TestGroup(directory, 1)) {
             group.write(1);
             Path dataDirectory = group.cluster.getDataDirectory(1);
@@ -232,7 +236,14 @@ class DiskFaultTest {
             group.stopNode(1);
             TestFiles.copyDirectory(crashImage, dataDirectory);
             Path segment = TestFiles.listSegments(dataDirectory).getLast();
-            TestFiles.flipByte(segment, Files.size(segment) - TestGroup.COMMAND_BYTES / 2);
+            int size = (int) Files.size(segment);
+            if (truncates) {
+                Files.write(
+                        segment,
+                        Arrays.copyOf(Files.readAllBytes(segment), size - TestGroup.COMMAND_BYTES - Integer.BYTES));
+            } else {
+                TestFiles.flipByte(segment, size - TestGroup.COMMAND_BYTES / 2);
+            }
 
             group.startNode(1);
 

@@ -12,19 +12,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * Models Linux after a failed sync: the dirty pages become clean, so they stay readable until their eviction, but no later
- * sync writes them. The model outlasts the restart of a process.
+ * sync writes them. That also holds for the new entries of a directory. The model outlasts the restart of a process.
  */
 public final class PageCacheDisk implements Disk {
     public volatile boolean isSyncFailing;
+    public volatile boolean isDirectorySyncFailing;
 
     private final Path directory;
     private final Map<Path, RangeSet<Long>> dirtyRanges = new HashMap<>();
     private final Map<Path, RangeSet<Long>> unwrittenRanges = new HashMap<>();
+    private final Set<Path> cleanEntries = new HashSet<>();
+    private final Set<Path> unwrittenEntries = new HashSet<>();
 
     public PageCacheDisk(Path directory) {
         this.directory = directory;
@@ -51,7 +57,34 @@ public final class PageCacheDisk implements Disk {
         unwritten.removeAll(dirty);
     }
 
-    /** Replaces the bytes that a failed sync has left unwritten with zeros, as an eviction or a reboot does. */
+    @Override
+    public synchronized void syncDirectory(Path syncedDirectory) throws IOException {
+        for (Path file : Disk.listFiles(syncedDirectory, "")) {
+            if (cleanEntries.add(file) && isDirectorySyncFailing) {
+                unwrittenEntries.add(file);
+            }
+        }
+        if (isDirectorySyncFailing) {
+            throw new IOException("Input/output error");
+        }
+    }
+
+    @Override
+    public synchronized void moveFile(Path source, Path target) throws IOException {
+        Disk.super.moveFile(source, target);
+        for (Map<Path, RangeSet<Long>> ranges : List.of(dirtyRanges, unwrittenRanges)) {
+            RangeSet<Long> moved = ranges.remove(source);
+            ranges.compute(target, (_, _) -> moved);
+        }
+        cleanEntries.remove(target);
+        unwrittenEntries.remove(target);
+    }
+
+    public synchronized boolean hasUnwrittenEntries() {
+        return !unwrittenEntries.isEmpty();
+    }
+
+    /** Drops the bytes and entries that a failed sync has left unwritten, as an eviction or a reboot does. Bytes become zeros. */
     public synchronized void evictPages() throws IOException {
         for (Map.Entry<Path, RangeSet<Long>> unwritten : unwrittenRanges.entrySet()) {
             try (FileChannel file = FileChannel.open(unwritten.getKey(), StandardOpenOption.WRITE)) {
@@ -62,6 +95,10 @@ public final class PageCacheDisk implements Disk {
             }
         }
         unwrittenRanges.clear();
+        for (Path file : unwrittenEntries) {
+            Files.deleteIfExists(file);
+        }
+        unwrittenEntries.clear();
     }
 
     /** A channel does not tell its path, but two locks of one process overlap only on the same file. */

@@ -73,6 +73,7 @@ public final class ChangeFeed {
     private long expiredSequence;
     private volatile @Nullable IOException writeFailure;
     private long knownSequence;
+    private volatile boolean hasDirectorySyncFailed;
     private boolean hasCheckedLog;
     private boolean isClosed;
 
@@ -83,6 +84,7 @@ public final class ChangeFeed {
         this.directory = files.directory();
         this.nanoClock = nanoClock;
         this.disk = disk;
+        disk.renewEntries(AtomicFiles.createDirectories(directory));
         files.openFiles()
                 .forEach((start, file) ->
                         segments.put(start, FeedSegment.openSegment(file, disk, start, nanoClock.getAsLong())));
@@ -182,6 +184,10 @@ public final class ChangeFeed {
             if (writeFailure != null) {
                 throw new IOException("cannot write to " + directory + ": " + writeFailure, writeFailure);
             }
+            if (hasDirectorySyncFailed && !Files.notExists(directory)) {
+                disk.renewEntries(directory);
+                hasDirectorySyncFailed = false;
+            }
             rewriteSuspectSegments();
             for (FeedSegment segment : segments.values()) {
                 segment.prepareSync().ifPresent(writeCount -> writeCounts.put(segment, writeCount));
@@ -196,9 +202,12 @@ public final class ChangeFeed {
             }
         }
         try {
-            AtomicFiles.syncPath(directory);
+            disk.syncDirectory(directory);
         } catch (NoSuchFileException exception) {
             LOG.debug("{} was deleted before its sync", directory, exception);
+        } catch (IOException exception) {
+            hasDirectorySyncFailed = true;
+            throw exception;
         }
     }
 

@@ -182,10 +182,10 @@ final class FeedSegment {
     void syncFile(long preparedWriteCount) throws IOException {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             disk.sync(channel);
+            syncedWriteCount.accumulateAndGet(preparedWriteCount, Math::max);
         } catch (NoSuchFileException _) {
             // The segment was deleted since prepareSync.
         }
-        syncedWriteCount.accumulateAndGet(preparedWriteCount, Math::max);
     }
 
     void deleteFile() throws IOException {

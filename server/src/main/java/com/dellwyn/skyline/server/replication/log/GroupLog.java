@@ -64,8 +64,9 @@ public final class GroupLog {
         return findLastIndex(log::isSynced);
     }
 
-    /** Returns an index up to which a start notices any corruption, and requests the frame that synced entries lack for that. */
+    /** Returns an index up to which a start notices any loss, and requests that for the next frame. Call it after each sync. */
     public long advanceVerifiableIndex() {
+        log.requestMark();
         long index = findLastIndex(log::isVerifiable);
         if (index < getSyncedIndex()) {
             log.requestFrame();

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.replication.log;
 
-import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.replication.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,7 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the write-ahead log at start-up. Only the last frame can be torn, because a frame is written after the one
- * before it is synced. So unreadable bytes at the very end are truncated, and any others are reported as corruption.
+ * before it is synced. So unreadable bytes at the very end are truncated, unless the {@link SyncMark} covers them. Any others
+ * are reported as corruption.
  */
 final class SegmentScanner {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentScanner.class);
@@ -37,6 +37,9 @@ final class SegmentScanner {
     /** Visits the log in order, and returns the size of each segment by its number. */
     static NavigableMap<Long, Integer> scanSegments(Path directory, int nodeId, Disk disk, Visitor visitor)
             throws IOException {
+        disk.renewEntries(directory);
+        long markAddress = SyncMark.readAddress(directory);
+        padLastSegment(directory, markAddress, disk);
         NavigableMap<Long, Integer> sizes = new TreeMap<>();
         List<Path> files = Disk.listFiles(directory, SegmentFormat.SUFFIX);
         for (Path file : files) {
@@ -48,20 +51,37 @@ final class SegmentScanner {
             SegmentFormat.checkFileHeader(file, content, nodeId);
             LastFrame lastFrame = scanFrames(file, number, content, visitor);
             int intactBytes = lastFrame.endOffset();
-            boolean isLast = file.equals(files.getLast());
-            if (isLast && intactBytes == 0) {
+            boolean mayBeTorn =
+                    file.equals(files.getLast()) && SegmentFormat.toAddress(number, intactBytes) >= markAddress;
+            if (mayBeTorn && intactBytes == 0) {
                 Files.delete(file);
                 continue;
             }
-            if (isLast) {
+            if (mayBeTorn) {
                 rewriteTail(file, content, lastFrame, disk);
             } else if (intactBytes == 0 || intactBytes < content.limit()) {
                 reportCorruption(file, "no intact frame after offset " + intactBytes, visitor);
             }
             sizes.put(number, intactBytes);
         }
-        AtomicFiles.syncPath(directory);
+        disk.syncDirectory(directory);
         return sizes;
+    }
+
+    /** Replaces missing bytes before {@code markAddress} with zeros, which show the loss to later starts too. */
+    private static void padLastSegment(Path directory, long markAddress, Disk disk) throws IOException {
+        Path file = SegmentFormat.resolveFile(directory, SegmentFormat.getSegmentNumber(markAddress));
+        if (markAddress == 0
+                || Disk.listFiles(directory, SegmentFormat.SUFFIX).stream()
+                        .anyMatch(other -> other.compareTo(file) > 0)) {
+            return;
+        }
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (channel.size() < SegmentFormat.getOffset(markAddress)) {
+                disk.write(channel, ByteBuffer.allocate(1), SegmentFormat.getOffset(markAddress) - 1L);
+                disk.sync(channel);
+            }
+        }
     }
 
     private static LastFrame scanFrames(Path file, long number, ByteBuffer content, Visitor visitor) {

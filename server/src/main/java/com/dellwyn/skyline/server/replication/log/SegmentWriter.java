@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.replication.log;
 
-import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.replication.ReplicationMetrics;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -27,6 +26,7 @@ final class SegmentWriter {
     private final ReplicationMetrics metrics;
     private final NodeRuntime runtime;
     private final ExecutorService thread;
+    private final SyncMark mark;
     private @Nullable FileChannel file;
     private long fileSegmentNumber;
     private volatile @Nullable String failure;
@@ -39,17 +39,21 @@ final class SegmentWriter {
         this.disk = disk;
         this.metrics = metrics;
         this.runtime = runtime;
+        mark = new SyncMark(directory, disk);
         thread =
                 Executors.newFixedThreadPool(1, runtime.createThreadFactory("raft-log-" + nodeId, Thread.MAX_PRIORITY));
     }
 
-    /** Stores {@code frame}, then runs {@code onSynced} on the writer's thread. Retries until the disk accepts it. */
-    void submitFrame(ByteBuffer frame, long address, Runnable onSynced) {
+    /**
+     * Stores {@code frame}, and its end in the {@link SyncMark} if {@code isMarked}. Then runs {@code onSynced} on the writer's
+     * thread. Retries until the disk accepts both.
+     */
+    void submitFrame(ByteBuffer frame, long address, boolean isMarked, Runnable onSynced) {
         thread.execute(() -> {
             SegmentFormat.sealFrame(frame, address);
             // After an abandoned frame, a later one would make the torn tail look like corruption.
             while (!(closing && failure != null)) {
-                if (tryWriteFrame(frame.duplicate(), address)) {
+                if (tryWriteFrame(frame.duplicate(), address, isMarked)) {
                     onSynced.run();
                     return;
                 }
@@ -72,11 +76,13 @@ final class SegmentWriter {
     void close() throws IOException {
         closing = true;
         thread.close();
-        closeFile();
+        try (mark) {
+            closeFile();
+        }
     }
 
     /** A failed sync may mark pages clean, so each attempt writes the whole frame again. */
-    private boolean tryWriteFrame(ByteBuffer frame, long address) {
+    private boolean tryWriteFrame(ByteBuffer frame, long address, boolean isMarked) {
         long startNanos = runtime.getMonotonicNs();
         try {
             FileChannel segment = openSegment(SegmentFormat.getSegmentNumber(address));
@@ -88,7 +94,13 @@ final class SegmentWriter {
             disk.write(segment, frame, offset);
             disk.sync(segment);
             if (isFirstFrame) {
-                AtomicFiles.syncPath(directory);
+                if (failure != null) {
+                    disk.renewEntry(SegmentFormat.resolveFile(directory, fileSegmentNumber));
+                }
+                disk.syncDirectory(directory);
+            }
+            if (isMarked) {
+                mark.storeAddress(address + frame.limit());
             }
         } catch (IOException | RuntimeException | Error e) {
             // A write copies the frame to direct memory, so it can also fail with an OutOfMemoryError.

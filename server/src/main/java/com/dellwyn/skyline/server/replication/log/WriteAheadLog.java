@@ -46,10 +46,11 @@ public final class WriteAheadLog {
     private long openFrameAddress;
     private long syncedAddress;
 
-    /** The end of the last frame that a synced frame follows. */
+    /** The address in the {@link SyncMark}. */
     private long verifiableAddress;
 
     private boolean isFrameRequested;
+    private boolean isMarkRequested;
     private long submitTimeMs;
     private volatile boolean isStalled;
 
@@ -120,6 +121,11 @@ public final class WriteAheadLog {
         isFrameRequested = true;
     }
 
+    /** Makes the next frame verifiable, with all before it, at the cost of a second sync. */
+    void requestMark() {
+        isMarkRequested = true;
+    }
+
     /** Returns why no more entries should be appended now, or null. */
     @Nullable
     public String getRefusal() {
@@ -163,6 +169,8 @@ public final class WriteAheadLog {
         if (spareFrame == null || (openFrame.position() == SegmentFormat.FRAME_HEADER_BYTES && !isFrameRequested)) {
             return false;
         }
+        boolean isMarked = isMarkRequested;
+        isMarkRequested = false;
         isFrameRequested = false;
         submitTimeMs = loop.getTimeMs();
         long endAddress = getEndAddress();
@@ -172,7 +180,9 @@ public final class WriteAheadLog {
         writer.submitFrame(
                 frame,
                 openFrameAddress,
+                isMarked,
                 () -> loop.tryExecute(() -> {
+                    verifiableAddress = isMarked ? endAddress : verifiableAddress;
                     onFrameSynced(frame, endAddress);
                     onSynced.run();
                 }));
@@ -206,14 +216,13 @@ public final class WriteAheadLog {
     /** Ends the log with an empty frame, so that corruption of the last records cannot pass as a torn write. */
     public void close() throws IOException {
         long endAddress = getEndAddress();
-        writer.submitFrame(openFrame.flip(), openFrameAddress, () -> {});
-        writer.submitFrame(allocateFrame(SegmentFormat.FRAME_HEADER_BYTES).flip(), endAddress, () -> {});
+        writer.submitFrame(openFrame.flip(), openFrameAddress, false, () -> {});
+        writer.submitFrame(allocateFrame(SegmentFormat.FRAME_HEADER_BYTES).flip(), endAddress, false, () -> {});
         writer.close();
     }
 
     private void onFrameSynced(ByteBuffer frame, long endAddress) {
         isStalled = false;
-        verifiableAddress = syncedAddress;
         syncedAddress = endAddress;
         spareFrame = frame.capacity() > frameBufferBytes
                 ? allocateFrame(frameBufferBytes)

@@ -12,7 +12,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,7 +53,7 @@ public final class SnapshotFiles {
     public SnapshotFiles(Path directory, Disk disk) throws IOException {
         this.directory = directory;
         this.disk = disk;
-        AtomicFiles.createDirectories(directory);
+        disk.renewEntries(AtomicFiles.createDirectories(directory));
         for (Path file : Disk.listFiles(directory, TEMPORARY_SUFFIX)) {
             Files.delete(file);
         }
@@ -68,7 +67,7 @@ public final class SnapshotFiles {
                 LOG.error("{}", e.getMessage());
             }
         }
-        AtomicFiles.syncPath(directory);
+        disk.syncDirectory(directory);
     }
 
     /** The replay of the log skips the entries that a snapshot covers, which may be the only intact copy. */
@@ -138,22 +137,18 @@ public final class SnapshotFiles {
         Path temporaryFile = resolveFile(groupId, TEMPORARY_SUFFIX);
         try {
             writeFile(temporaryFile, snapshot);
-            Files.move(
-                    temporaryFile,
-                    resolveFile(groupId, SUFFIX),
-                    StandardCopyOption.ATOMIC_MOVE,
-                    StandardCopyOption.REPLACE_EXISTING);
+            disk.moveFile(temporaryFile, resolveFile(groupId, SUFFIX));
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
-        AtomicFiles.syncPath(directory);
+        disk.syncDirectory(directory);
         positions.put(groupId, header.getPosition());
     }
 
     void deleteSnapshot(int groupId) throws IOException {
         positions.remove(groupId);
         Files.deleteIfExists(resolveFile(groupId, SUFFIX));
-        AtomicFiles.syncPath(directory);
+        disk.syncDirectory(directory);
     }
 
     private void writeFile(Path file, Snapshot snapshot) throws IOException {

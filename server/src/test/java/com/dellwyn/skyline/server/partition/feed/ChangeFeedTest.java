@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.replication.PageCacheDisk;
+import com.dellwyn.skyline.server.replication.TestFiles;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.Status;
 import java.io.IOException;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeFeedTest {
     private static final class FailingDisk implements Disk {
@@ -514,6 +516,44 @@ class ChangeFeedTest {
         feed.fillGap(0, second.readPage(0, 10));
         feed.syncEntries();
         assertThat(readSequences(openFeed("first"), 0, 10)).isEqualTo(listSequences(0, 10));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fileWhoseDirectorySyncFailedIsDurableAfterARetry(boolean restarts) throws IOException {
+        PageCacheDisk pageCache = new PageCacheDisk(directory);
+        feed = new ChangeFeed(createFiles("first"), clockNanos::get, pageCache, Duration.ofMinutes(10));
+        queueEntries(feed, 0, 10, 1);
+        pageCache.isDirectorySyncFailing = true;
+        assertThatIOException().isThrownBy(feed::syncEntries);
+        pageCache.isDirectorySyncFailing = false;
+        if (restarts) {
+            feed = new ChangeFeed(createFiles("first"), clockNanos::get, pageCache, Duration.ofMinutes(10));
+        }
+
+        feed.syncEntries();
+        pageCache.evictPages();
+
+        assertThat(readSequences(openFeed("first"), 0, 10)).isEqualTo(listSequences(0, 10));
+    }
+
+    @Test
+    void scrubberFindsTheLastBlockOfALargeFeedWithinItsRetention() throws IOException {
+        Duration retention = Duration.ofSeconds(12);
+        feed = new ChangeFeed(createFiles("first"), () -> 0, disk, retention);
+        queueEntries(feed, 0, 400, 700);
+        queueEntries(feed, 402, 404, 1);
+        feed.syncEntries();
+        TestFiles.flipByte(createFiles("first").getPath(402), 100);
+        AtomicLong clockMs = new AtomicLong();
+        FeedScrubber scrubber = new FeedScrubber(() -> List.of(feed), clockMs::get);
+        clockMs.addAndGet(retention.toMillis());
+
+        for (long step = 0; step < retention.dividedBy(FeedScrubber.STEP_INTERVAL); step++) {
+            scrubber.verifyNextPages();
+        }
+
+        assertThat(feed.getGapCount()).isOne();
     }
 
     /** Leaves the changes in (0, 10] of {@link #feed} in the page cache only. */

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.replication.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.proto.RaftPosition;
@@ -155,13 +156,7 @@ class LogRecoveryTest {
     private int startAndCompact(Map<Integer, RaftPosition> snapshots, Consumer<GroupLog> action) throws IOException {
         LogStore store = openStore(directory, 1, snapshots);
         action.accept(store.openGroup(GROUP_ID));
-        EventLoop loop = new EventLoop(SystemRuntime.INSTANCE, "test-loop");
-        CompletableFuture<Boolean> synced = new CompletableFuture<>();
-        loop.start(() -> {});
-        loop.execute(() -> store.submitWrites(loop, () -> synced.complete(true)));
-        synced.join();
-        loop.stop();
-        store.getWriteAheadLog().close();
+        syncAndClose(store, () -> {});
         int deletedCount = 0;
         for (Optional<Path> file = store.compactLog(); file.isPresent(); file = store.compactLog()) {
             Files.delete(file.get());
@@ -187,6 +182,96 @@ class LogRecoveryTest {
         disk.evictPages();
 
         assertThat(recoverLog(directory, 1)).isEqualTo(new RecoveredLog(List.of("\0".repeat(600)), false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void segmentWhoseDirectorySyncFailedIsDurableAfterARetry(boolean restarts) throws IOException {
+        PageCacheDisk disk = new PageCacheDisk(directory);
+        StorageOptions options = new StorageOptions(1_000, 1, 1, 0, disk);
+        LogStore store = openStore(directory, 1, Map.of(), options);
+        appendCommand(store.openGroup(GROUP_ID));
+        disk.isDirectorySyncFailing = true;
+        if (restarts) {
+            store.getWriteAheadLog().close();
+            disk.isDirectorySyncFailing = false;
+            openStore(directory, 1, Map.of(), options).getWriteAheadLog().close();
+        } else {
+            syncAndClose(store, () -> {
+                await().forever().until(disk::hasUnwrittenEntries);
+                disk.isDirectorySyncFailing = false;
+            });
+        }
+
+        disk.evictPages();
+
+        assertThat(recoverLog(directory, 1)).isEqualTo(new RecoveredLog(List.of("\0".repeat(600)), false));
+    }
+
+    @Test
+    void startRestoresASegmentWhoseRenewalWasInterrupted() throws IOException {
+        List<List<String>> history = writeHistory(directory, new Random(1));
+        Path segment = TestFiles.listSegments(directory).getLast();
+        Files.move(segment, segment.resolveSibling(segment.getFileName() + Disk.RENEWAL_SUFFIX));
+
+        assertThat(recoverLog(directory, 1)).isEqualTo(new RecoveredLog(history.getLast(), false));
+    }
+
+    /** {@code keptByteCount} -1 deletes the segment. */
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, SegmentFormat.FILE_HEADER_BYTES, 300})
+    void lossOfMarkedFramesIsReportedAtEachStartUntilTheyAreBack(int keptByteCount) throws IOException {
+        writeHistory(directory, new Random(1));
+        writeMarkedCommand();
+        Path segment = TestFiles.listSegments(directory).getLast();
+        byte[] content = Files.readAllBytes(segment);
+        Files.delete(segment);
+        if (keptByteCount >= 0) {
+            Files.write(segment, Arrays.copyOf(content, keptByteCount));
+        }
+
+        assertThat(recoverLog(directory, 1).damaged()).isTrue();
+        assertThat(recoverLog(directory, 1).damaged()).isTrue();
+
+        Files.write(segment, content);
+        assertThat(recoverLog(directory, 1).damaged()).isFalse();
+    }
+
+    /** An earlier release continues the log without updating the mark. */
+    @Test
+    void markOfACompactedSegmentIsNoDamage() throws IOException {
+        writeMarkedCommand();
+        Map<Integer, RaftPosition> snapshots = Map.of(GROUP_ID, Positions.of(1, 1));
+        startAndCompact(snapshots, LogRecoveryTest::appendCommand);
+        Files.delete(TestFiles.listSegments(directory).getFirst());
+
+        LogStore store = openStore(directory, 1, snapshots);
+        store.getWriteAheadLog().close();
+
+        assertThat(store.openGroup(GROUP_ID).getState()).matches(state -> !state.damaged && state.getLastIndex() == 2);
+    }
+
+    private void writeMarkedCommand() throws IOException {
+        LogStore store = openStore(directory, 1, Map.of(), new StorageOptions(10_000, 1, 1, 0, OPTIONS.disk()));
+        GroupLog group = store.openGroup(GROUP_ID);
+        GroupState state = group.getState();
+        group.appendEntry(new GroupState.Entry(
+                state.getLastIndex() + 1,
+                Math.max(1, state.getLastPosition().getTerm()),
+                new Payload(Payload.Kind.COMMAND, Fuzz.createBytes(new Random(1), 600, 601))));
+        var _ = group.advanceVerifiableIndex();
+        syncAndClose(store, () -> {});
+    }
+
+    private static void syncAndClose(LogStore store, Runnable duringSync) throws IOException {
+        EventLoop loop = new EventLoop(SystemRuntime.INSTANCE, "test-loop");
+        CompletableFuture<Boolean> synced = new CompletableFuture<>();
+        loop.start(() -> {});
+        loop.execute(() -> store.submitWrites(loop, () -> synced.complete(true)));
+        duringSync.run();
+        synced.join();
+        loop.stop();
+        store.getWriteAheadLog().close();
     }
 
     private static void appendCommand(GroupLog group) {

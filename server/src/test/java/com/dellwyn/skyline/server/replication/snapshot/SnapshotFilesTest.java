@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
 import com.dellwyn.skyline.server.replication.Disk;
+import com.dellwyn.skyline.server.replication.PageCacheDisk;
 import com.dellwyn.skyline.server.replication.Positions;
 import com.dellwyn.skyline.server.replication.StorageOptions;
 import com.dellwyn.skyline.server.replication.TestFiles;
@@ -54,6 +55,23 @@ class SnapshotFilesTest {
                         .isInstanceOf(SnapshotFiles.CorruptFileException.class);
             }
         }
+    }
+
+    /** The second process finds the file, and deletes the log that it covers. */
+    @Test
+    void fileWhoseDirectorySyncFailedIsDurableAfterARestart() throws IOException {
+        PageCacheDisk disk = new PageCacheDisk(directory);
+        SnapshotFiles files = new SnapshotFiles(directory, disk);
+        Snapshot snapshot = new Snapshot(
+                RaftSnapshotHeader.newBuilder().setGroupId(GROUP_ID).build(), List.of());
+        disk.isDirectorySyncFailing = true;
+        assertThatThrownBy(() -> files.writeSnapshot(snapshot)).hasMessage("Input/output error");
+        disk.isDirectorySyncFailing = false;
+        assertThat(new SnapshotFiles(directory, disk).getPositions()).containsKey(GROUP_ID);
+
+        disk.evictPages();
+
+        assertThat(new SnapshotFiles(directory, disk).getPositions()).containsKey(GROUP_ID);
     }
 
     @ParameterizedTest
