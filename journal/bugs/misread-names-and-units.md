@@ -11,6 +11,7 @@ Found by an independent tester of 0.7.0, a model.
 | `1.500` before the first decimal comma | The check looked only at earlier rows. | Refused wherever it stands in a CSV file |
 | `{hazmat,twic}` | It was split at the comma. | Read as a PostgreSQL array |
 | An export's quotes in a list of carriers | Lines were literal. | Unquoted, also in the options |
+| A tag that ends in U+0085, after an export | The import trimmed it. | Exported as a JSON array |
 | A truncated gzip file | The exception had no message. | "is truncated" |
 | `--offset` or `--order-by score` without `--limit` | The gateway named its own fields. | The error names the options. |
 | A proxy without HTTP/2 | Netty's hex dump | The error names HTTP/2. |

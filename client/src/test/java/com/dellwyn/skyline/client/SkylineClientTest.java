@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +96,21 @@ final class SkylineClientTest {
 
             assertThat(client.querySkyline(QUERY)).isEqualTo(ANSWER);
             assertThat(client.exportFleet()).hasSize(1);
+        }
+    }
+
+    /** nginx takes its gateways in turn, so other clients' calls can send every attempt to a silent one. */
+    @Test
+    @ExpectedToFail("each attempt lasts twice as long as the one before, so only three fit in the timeout")
+    void outlastsThreeUnansweredAttemptsAtTheOnlyUrl() {
+        var queryCount = new AtomicInteger();
+        try (var balancer = new FakeGateway();
+                var client = new SkylineClient(new ClientOptions(List.of(balancer.getUrl()))
+                        .setTimeout(Duration.ofMillis(1_200))
+                        .setAttemptTimeout(Duration.ofMillis(200)))) {
+            balancer.queryHandler = _ -> queryCount.getAndIncrement() < 3 ? null : ANSWER;
+
+            assertThat(client.querySkyline(QUERY)).isEqualTo(ANSWER);
         }
     }
 

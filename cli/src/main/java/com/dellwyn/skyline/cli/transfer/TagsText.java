@@ -28,8 +28,7 @@ final class TagsText {
     private TagsText() {}
 
     static String formatCell(List<String> tags) {
-        if (tags.stream()
-                .noneMatch(tag -> SEPARATORS.matchesAnyOf(tag) || tag.startsWith("[") || tag.startsWith("{"))) {
+        if (tags.stream().allMatch(TagsText::isPlainName)) {
             return String.join("|", tags);
         }
         ArrayNode array = JsonNodeFactory.instance.arrayNode();
@@ -61,6 +60,14 @@ final class TagsText {
         return parseArray(ARRAY_READER
                 .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                 .readTree(parser));
+    }
+
+    /** Returns whether {@link #parseCell} reads {@code tag} as it is outside a JSON array. */
+    private static boolean isPlainName(String tag) {
+        return SEPARATORS.matchesNoneOf(tag)
+                && !tag.startsWith("[")
+                && !tag.startsWith("{")
+                && CharMatcher.whitespace().trimFrom(tag).equals(tag);
     }
 
     /** Reads an array as PostgreSQL writes it, unless a name has a quote, a brace or a backslash. */
