@@ -58,7 +58,18 @@ final class CsvExportTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"hazmat", "hazmat lift_gate", "a,b c|d \"e\"", "[a]", "=1+1 007", "{a}", "NULL", "#N/A", "17.0", "a\u0085"})
+            strings = {
+                "hazmat",
+                "hazmat lift_gate",
+                "a,b c|d \"e\"",
+                "[a]",
+                "=1+1 007",
+                "{a}",
+                "NULL",
+                "#N/A",
+                "17.0",
+                "a\u0085"
+            })
     void csvKeepsTheCarrierAndTheTags(String tags) throws IOException {
         Update truck = TRUCK.toBuilder()
                 .setCarrierId(tags)
