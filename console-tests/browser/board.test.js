@@ -146,7 +146,7 @@ function defineTests(browserName) {
     await page.selectOption("#order_by", "Weights");
     await page.fill("#weight_distance", "0.1");
     await page.press("#weight_distance", "Enter");
-    await page.click("#save-load");
+    await page.press("#save-load", "Enter");
     await waitForCards(page, nearCard, [MARKUP_NAME, "Live", "T59", "T58", "T57", "60 trucks, by score"]);
     await waitUntilEqual(async () => (await readRows(page))[0].slice(0, 3), ["T59", "5.252", "1.590"]);
     await page.fill("#weight_distance", "");

@@ -411,7 +411,6 @@ function defineTests(browserName) {
     await page.selectOption("#x-axis", "Rating");
     await waitUntilEqual(
       async () => {
-        // The banner of a stale answer moves the plot while it is shown.
         const plot = await getBounds(page, "#plot-canvas");
         const [x, y] = [plot.x + plot.width - 31, plot.y + 21];
         await page.mouse.move(x - 1, y);
@@ -436,6 +435,28 @@ function defineTests(browserName) {
       async () => (await readCanvases()).map((image) => previousImages.includes(image)),
       [false, false],
     );
+  });
+
+  test("finds a truck on a new axis of the plot before the next animation frame", async () => {
+    await waitForText(page, "#scale-bar", /^[25]0 mi$/);
+    const tooltipId = await page.locator("#plot-canvas").evaluate((canvas) => {
+      const select = /** @type {HTMLSelectElement} */ (document.getElementById("x-axis"));
+      select.value = "Rating";
+      select.dispatchEvent(new Event("change"));
+      const { right, top } = canvas.getBoundingClientRect();
+      canvas.dispatchEvent(new PointerEvent("pointermove", { clientX: right - 31, clientY: top + 21 }));
+      return document.querySelector("#tooltip:not([hidden]) .truck-id")?.textContent;
+    });
+    assert.equal(tooltipId, MARKUP_ID);
+  });
+
+  test("moves no control when the banner appears", async () => {
+    await page.locator("#banner").waitFor({ state: "hidden" });
+    const readBounds = () => Promise.all(["#add-load", "#map", "#plot"].map((selector) => getBounds(page, selector)));
+    const expectedBounds = await readBounds();
+    await enterValue("#min_rating", "6");
+    await waitForText(page, "#banner", /^Invalid query/);
+    assert.deepEqual(await readBounds(), expectedBounds);
   });
 
   test("explains why a truck is not in the answer", async () => {

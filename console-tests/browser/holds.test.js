@@ -185,7 +185,8 @@ function defineTests(browserName) {
     await holdTruck("T0");
     await holdTruck("T1");
     const releaseButton = page.locator("#holds").getByRole("button", { name: "Release" }).first();
-    assert.equal(await clickTwice(releaseButton, () => waitForActions("Confirm", "Release")), "Release");
+    const waitForRemoval = () => waitUntilEqual(() => page.locator("#holds li").count(), 1);
+    assert.equal(await clickTwice(releaseButton, waitForRemoval), "Release");
     assert.deepEqual(
       (await readHolds()).map(({ truckId, state }) => [truckId, state]),
       [["T1", "held"]],

@@ -66,8 +66,9 @@ class Axis {
 /** @param {Store} store */
 export function mountPlot(store) {
   const surface = new Surface(getElement("plot-canvas", HTMLCanvasElement), drawPlot);
-  const xAxis = new Axis("x-axis", DISTANCE, () => surface.requestDraw());
-  const yAxis = new Axis("y-axis", PRICE, () => surface.requestDraw());
+  // A draw fits the range to the new column. Input events can precede the next animation frame, and need that range.
+  const xAxis = new Axis("x-axis", DISTANCE, () => surface.drawNow());
+  const yAxis = new Axis("y-axis", PRICE, () => surface.drawNow());
   const layer = new TruckLayer(surface, store, (row) => ({
     x: xAxis.locateValue(xAxis.column.getValue(row)),
     y: yAxis.locateValue(yAxis.column.getValue(row)),

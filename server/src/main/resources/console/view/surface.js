@@ -7,7 +7,7 @@ export function getColor(name) {
   return ROOT_STYLE.getPropertyValue(`--${name}`);
 }
 
-/** A canvas that is drawn in CSS pixels at the device's resolution, at most once per animation frame. */
+/** A canvas that is drawn in CSS pixels at the device's resolution, on request at most once per animation frame. */
 export class Surface {
   width = 0;
   height = 0;
@@ -26,7 +26,7 @@ export class Surface {
       this.height = contentRect.height;
       canvas.width = Math.round(this.width * devicePixelRatio);
       canvas.height = Math.round(this.height * devicePixelRatio);
-      this.#drawNow();
+      this.drawNow();
     }).observe(canvas);
   }
 
@@ -35,7 +35,7 @@ export class Surface {
       this.#isDrawRequested = true;
       requestAnimationFrame(() => {
         this.#isDrawRequested = false;
-        this.#drawNow();
+        this.drawNow();
       });
     }
   }
@@ -49,7 +49,7 @@ export class Surface {
     return { x: event.clientX - bounds.left, y: event.clientY - bounds.top };
   }
 
-  #drawNow() {
+  drawNow() {
     const context = this.canvas.getContext("2d");
     if (context && this.width > 0 && this.height > 0) {
       context.reset();
