@@ -168,7 +168,8 @@ public final class ZoneAccount implements MemoryBudget {
         }
         if (isLoading) {
             requireWithinLimit(totalBytes + ledger.computeUncountedBytes(), HeapLedger.LOADING_SHARE, "loads");
-        } else if (totalBytes > ledger.computeZoneLimit(HeapLedger.MAX_SHARE)) {
+        } else if (newUsage.truckBytes() > 0 && totalBytes > ledger.computeZoneLimit(HeapLedger.MAX_SHARE)) {
+            // A zone that waits to load holds only commands, which its successor would take over.
             failIfLargest();
             if (hasGrown) {
                 requireWithinTransientLimit(totalBytes);

@@ -174,6 +174,17 @@ class ZoneAccountTest {
     }
 
     @Test
+    void zoneThatWaitsToLoadCountsItsCommandsAndDoesNotFail() {
+        HeapLedger full = new HeapLedger(1_000 * MB, () -> 960 * MB, HeapProbe.NONE);
+        ZoneAccount zone = full.openZoneAccount();
+
+        zone.setHistoryBytes(5 * MB);
+        zone.finishTick();
+
+        assertThat(full.getZoneBytes()).isEqualTo(5 * MB);
+    }
+
+    @Test
     void zoneThatDropsABatchTakesNoLaterOneAndFails() {
         assertThat(large.tryChargeBatch(950 * MB)).isTrue();
         assertThat(large.tryChargeBatch(MB)).isFalse();
