@@ -107,9 +107,11 @@ final class RelocatingQueries {
     /** Returns {@code template}, or a request with another pickup, another threshold or both. */
     private Subscribe drawRequest(Subscribe template) {
         Subscribe request = random.nextInt(3) == 0 ? requestSource.apply(template.getIncludeDetails()) : template;
-        if (random.nextInt(3) == 0) {
-            return request;
-        }
+        return random.nextInt(3) == 0 ? request : drawBorderlineThreshold(request, oracle, random);
+    }
+
+    /** Returns {@code request} with a threshold at or just above the probability of one of its uncertain members, if it has any. */
+    static Subscribe drawBorderlineThreshold(Subscribe request, Oracle oracle, SplittableRandom random) {
         List<Double> probabilities =
                 oracle.computeAnswer(request.toBuilder().setThreshold(0.01).build()).getMembers().values().stream()
                         .filter(probability -> probability < 0.99)

@@ -48,6 +48,7 @@ public final class TransitionSimulation {
     private final CrowdedScenario scenario;
     private final Tile tile;
     private final RandomWindows windows;
+    private final boolean hasBorderlineThresholds;
     private final SizeLimits sizes;
     private final WorkBound bound = new WorkBound();
     private final AnswerEvaluator evaluator;
@@ -73,6 +74,7 @@ public final class TransitionSimulation {
     private TransitionSimulation(long seed) {
         random = new SplittableRandom(seed).split();
         scenario = new CrowdedScenario(random, random.nextInt(3) != 0);
+        hasBorderlineThresholds = seed % 5 == 2;
         tile = scenario.drawTile();
         windows = new RandomWindows(random, random.nextBoolean() ? 0 : 0.3);
         trucks = new Truck[random.nextInt(40) == 0 ? 300 : random.nextInt(3, 80)];
@@ -171,6 +173,9 @@ public final class TransitionSimulation {
                     (query, parameters) -> moves.add(new QueryMove(query, parameters)),
                     this::closeQuery));
             queries.add(opened.getLast());
+            if (hasBorderlineThresholds) {
+                opened.getLast().acceptAnyRemoval();
+            }
         }
         runCall(countOpeningBatches(queryCount), () -> evaluator.openQueries(openings));
         opened.forEach(query -> query.verifyAnswer(oracle));
@@ -219,6 +224,9 @@ public final class TransitionSimulation {
     }
 
     private Subscribe drawThreshold(Subscribe request) {
+        if (hasBorderlineThresholds && random.nextInt(4) != 0) {
+            return RelocatingQueries.drawBorderlineThreshold(request, oracle, random);
+        }
         return request.toBuilder()
                 .setThreshold(THRESHOLDS[random.nextInt(THRESHOLDS.length)])
                 .build();

@@ -52,7 +52,9 @@ final class StateAudit {
                 Arrays.copyOf(frontier.slots, frontier.size), Arrays.copyOf(frontier.values, frontier.size));
         for (int row = 0; row < rebuilt.size; row++) {
             require(values.containsKey(rebuilt.slots[row]), "is missing from a frontier", rebuilt.slots[row]);
-            requireValue(rebuilt.slots[row], values.remove(rebuilt.slots[row]), rebuilt.values[row], query.cutoff);
+            // Rounding can put either value below the cutoff.
+            double exactValue = Math.max(rebuilt.values[row], query.cutoff);
+            requireValue(rebuilt.slots[row], values.remove(rebuilt.slots[row]), exactValue, query.cutoff);
         }
         values.keySet().forEach(slot -> require(false, "has a witness, but is in a frontier", slot));
     }
