@@ -59,9 +59,9 @@ final class UpgradeCheck extends DeploymentFixture {
         String duration = "--duration=" + System.getProperty("skyline.load.seconds");
         Process bench =
                 cluster.startClientCommand(report, "bench", "--workload=independent", "--scale=0.002", duration);
-        CompletableFuture<Void> producer = CompletableFuture.runAsync(this::produceRecords);
         try {
             waitUntilAsserted(() -> assertThat(Files.readString(report)).contains("\nmeasur"));
+            CompletableFuture<Void> producer = CompletableFuture.runAsync(this::produceRecords);
             runUpgrade(directory.resolve("upgrade.log"));
             assertThat(bench.isAlive()).as("the load outlasts the upgrade").isTrue();
             isProducing = false;
