@@ -63,11 +63,12 @@ final class UpgradeCheck extends DeploymentFixture {
             waitUntilAsserted(() -> assertThat(Files.readString(report)).contains("\nmeasur"));
             CompletableFuture<Void> producer = CompletableFuture.runAsync(this::produceRecords);
             runUpgrade(directory.resolve("upgrade.log"));
-            assertThat(bench.isAlive()).as("the load outlasts the upgrade").isTrue();
+            boolean hadLoad = bench.isAlive();
             isProducing = false;
             producer.get();
             assertSinkHasAppliedAllRecords();
             assertThat(bench.waitFor()).as("the benchmark's exit code").isZero();
+            assertThat(hadLoad).as("the load outlasts the upgrade").isTrue();
         } finally {
             isProducing = false;
             bench.destroy();
