@@ -22,7 +22,12 @@ import java.util.stream.Stream;
 final class ExportReader implements AutoCloseable {
     private static final Duration FEED_INTERVAL = Duration.ofSeconds(2);
 
-    /** Bounds the time between two reads of the feed, if Kafka is slow. A larger page of the feed shows a backlog. */
+    /** The feed is read only between pages, so they shrink while Kafka takes longer than this for one. */
+    private static final Duration TARGET_PAGE_DURATION = Duration.ofMillis(500);
+
+    private static final int MIN_PAGE_CHANGE_COUNT = 100;
+
+    /** A page of the feed with this many changes shows a backlog. */
     private static final int MAX_PAGE_CHANGE_COUNT = 2_000;
 
     private final SkylineClient client;
@@ -36,13 +41,16 @@ final class ExportReader implements AutoCloseable {
     private boolean hasAllPages;
     private boolean mayReadFeed;
     private long nextFeedReadNanos;
+    private int pageChangeCount = MIN_PAGE_CHANGE_COUNT;
+    private long lastPageNanos;
 
     ExportReader(SkylineClient client, LongSupplier monotonicNanos) {
         this.client = client;
         this.monotonicNanos = monotonicNanos;
         export = client.exportFleet();
         exportPages = export.iterator();
-        nextFeedReadNanos = monotonicNanos.getAsLong() + FEED_INTERVAL.toNanos();
+        lastPageNanos = monotonicNanos.getAsLong();
+        nextFeedReadNanos = lastPageNanos + FEED_INTERVAL.toNanos();
     }
 
     /** Only the last page has {@code through}. */
@@ -53,11 +61,12 @@ final class ExportReader implements AutoCloseable {
             return readFeedPage();
         }
         mayReadFeed = true;
+        resizePage();
         if (unpublishedTrucks.isEmpty()) {
             receiveExportPage();
         }
         ChangePage.Builder page = ChangePage.newBuilder();
-        while (!unpublishedTrucks.isEmpty() && page.getChangesCount() < MAX_PAGE_CHANGE_COUNT) {
+        while (!unpublishedTrucks.isEmpty() && page.getChangesCount() < pageChangeCount) {
             Change truck = unpublishedTrucks.remove();
             if (!changedTruckIds.remove(truck.getTruckId())) {
                 page.addChanges(truck);
@@ -69,6 +78,15 @@ final class ExportReader implements AutoCloseable {
     @Override
     public void close() {
         export.close();
+    }
+
+    /** It grows slowly, because a quota admits a burst before it throttles. */
+    private void resizePage() {
+        long nowNanos = monotonicNanos.getAsLong();
+        pageChangeCount = nowNanos - lastPageNanos > TARGET_PAGE_DURATION.toNanos()
+                ? Math.max(MIN_PAGE_CHANGE_COUNT, pageChangeCount / 4)
+                : Math.min(MAX_PAGE_CHANGE_COUNT, pageChangeCount + MIN_PAGE_CHANGE_COUNT / 4);
+        lastPageNanos = nowNanos;
     }
 
     private ChangePage readFeedPage() {

@@ -88,7 +88,7 @@ final class FleetReaderTest {
 
     @Test
     void exportThatOutlastsTheRetentionContinuesWithTheFeedAndTakesNoTruckBack() throws InterruptedException {
-        truckCount = 20_000;
+        truckCount = 2_000;
         String changedId = "T" + (truckCount - 1);
         Change change = Change.newBuilder()
                 .setTruckId(changedId)
@@ -101,7 +101,7 @@ final class FleetReaderTest {
         do {
             List<SourceRecord> page = reader.readPage();
             records.addAll(page);
-            nowSeconds.addAndGet(page.size() / 1_000);
+            nowSeconds.addAndGet(Math.ceilDiv(page.size(), 1_000));
         } while (records.getLast().sourceOffset().get("after").equals(""));
         records.addAll(reader.readPage());
 
