@@ -5,6 +5,8 @@ One sink task must sustain 60,000 updates/s, and the source must keep up with it
 
 ## The time of a record without `observed_at_ms`
 
+Release 0.8.0 has replaced this design by [positions that the trucks store](kafka-positions.md).
+
 The cluster gives such an update the current time, so a second delivery undoes later ones. Each option below that has a result was run as a change of the final code.
 
 | option | result |
