@@ -105,7 +105,7 @@ final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
         if (!httpStatus.isError()) {
             return null;
         }
-        String route = headers == null ? "the request" : headers.method() + " " + headers.path();
+        String route = headers == null ? "the request" : describeRoute(headers);
         boolean isGrpcCall = headers != null && isGrpcCall(headers);
         Status status = switch (httpStatus.code()) {
             case 404 ->
@@ -120,6 +120,11 @@ final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
             return AggregatedHttpResponse.of(createGrpcHeaders(headers, status));
         }
         return httpStatus.code() == 413 ? createResponse(status) : createResponse(httpStatus, status);
+    }
+
+    /** Omits the parameters, in which a client may have sent its token. */
+    static String describeRoute(RequestHeaders headers) {
+        return headers.method() + " " + headers.path().split("[?;#&]", 2)[0];
     }
 
     /** The routes of the HTTP API ignore the Content-Type. */

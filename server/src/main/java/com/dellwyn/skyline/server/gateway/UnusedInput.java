@@ -94,6 +94,6 @@ final class UnusedInput {
 
     private static StatusRuntimeException createBodyError(HttpRequest request) {
         return Statuses.createInvalidArgument(
-                "the request has a body, but %s %s takes none".formatted(request.method(), request.path()));
+                "the request has a body, but %s takes none".formatted(Errors.describeRoute(request.headers())));
     }
 }

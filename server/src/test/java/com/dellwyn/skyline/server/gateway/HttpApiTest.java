@@ -90,6 +90,7 @@ class HttpApiTest {
         assertInvalid("/v1/watch", null, "requires a WebSocket upgrade");
         assertError("/v1/trucks/absent", null, 404, "NOT_FOUND", "no such truck");
         assertError("/v1/nothing", null, 404, "NOT_FOUND", "GET /v1/nothing matches no route");
+        assertError("/v1/nothing?access_token=secret", null, 404, "NOT_FOUND", "GET /v1/nothing matches no route");
         assertError("/nothing", "{}", 404, "NOT_FOUND", "POST /nothing matches no route");
         assertError(updates, null, 405, "UNIMPLEMENTED", "unsupported method");
     }
