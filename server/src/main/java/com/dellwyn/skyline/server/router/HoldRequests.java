@@ -66,9 +66,9 @@ public final class HoldRequests {
                 Status.PERMISSION_DENIED.withDescription(
                         hold + " belongs to another subject, and only that or an admin can extend or release it");
             case TOO_MANY_ENDED_IDS ->
-                Status.RESOURCE_EXHAUSTED.withDescription(
-                        truck
-                                + " or its partition has had too many holds and releases in the last hour, and takes no new hold");
+                Status.RESOURCE_EXHAUSTED.withDescription(truck
+                        + " or its partition has had too many holds and releases in the last hour, and takes no "
+                        + (command.getRelease() ? "release for a truck that does not exist" : "new hold"));
             case MEMORY_EXHAUSTED ->
                 Status.RESOURCE_EXHAUSTED.withDescription("a node has no memory for " + hold
                         + "; raise heap_mb of the node that status names, or add nodes");

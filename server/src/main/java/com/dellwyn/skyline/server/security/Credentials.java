@@ -149,10 +149,14 @@ public final class Credentials {
      * authorities have the same subject.
      */
     public static X509TrustManager createTrustManager(Path caFile) throws IOException {
+        return createTrustManager(readCertificates(caFile));
+    }
+
+    static X509TrustManager createTrustManager(List<X509Certificate> authorities) throws IOException {
         try {
             KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
             trusted.load(null, null);
-            for (X509Certificate certificate : readCertificates(caFile)) {
+            for (X509Certificate certificate : authorities) {
                 trusted.setCertificateEntry("ca-" + trusted.size(), certificate);
             }
             var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());

@@ -9,11 +9,18 @@ import io.grpc.util.AdvancedTlsX509KeyManager;
 import io.grpc.util.AdvancedTlsX509TrustManager;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 
-/** The mutual TLS of the peer port. A new identity applies to the handshakes that follow it. Thread-safe. */
+/** The mutual TLS of the peer port. A new identity applies to the handshakes that follow it, and to {@link #isTrusted}. Thread-safe. */
 public final class PeerTls {
     /** A node's certificate and key, and the authorities that it trusts. */
     public record Identity(TlsKeyPair keyPair, List<X509Certificate> authorities) {
@@ -22,8 +29,12 @@ public final class PeerTls {
         }
     }
 
+    private static final String ACCEPTED_BY_KEY = "skyline.acceptedBy";
+
     private final AdvancedTlsX509KeyManager keyManager = new AdvancedTlsX509KeyManager();
     private final AdvancedTlsX509TrustManager trustManager;
+
+    private volatile @Nullable X509TrustManager sessionTrustManager;
 
     public PeerTls() {
         try {
@@ -35,6 +46,7 @@ public final class PeerTls {
 
     public void setIdentity(Identity identity) {
         try {
+            sessionTrustManager = Credentials.createTrustManager(identity.authorities());
             trustManager.updateTrustCredentials(identity.authorities().toArray(X509Certificate[]::new));
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalArgumentException("cannot trust the authorities: " + e, e);
@@ -42,6 +54,25 @@ public final class PeerTls {
         keyManager.updateIdentityCredentials(
                 identity.keyPair().certificateChain().toArray(X509Certificate[]::new),
                 identity.keyPair().privateKey());
+    }
+
+    /**
+     * Returns whether the present authorities accept the client of {@code session}. Its handshake may have preceded them, or
+     * have resumed a session that did. The session caches an acceptance.
+     */
+    public boolean isTrusted(SSLSession session) {
+        // gRPC's trust manager works only during a handshake.
+        X509TrustManager current = Objects.requireNonNull(sessionTrustManager);
+        if (!current.equals(session.getValue(ACCEPTED_BY_KEY))) {
+            try {
+                Certificate[] chain = session.getPeerCertificates();
+                current.checkClientTrusted(Arrays.copyOf(chain, chain.length, X509Certificate[].class), "UNKNOWN");
+            } catch (SSLPeerUnverifiedException | CertificateException e) {
+                return false;
+            }
+            session.putValue(ACCEPTED_BY_KEY, current);
+        }
+        return true;
     }
 
     public ChannelCredentials createChannelCredentials() {

@@ -74,7 +74,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
                         bindAddress, tls == null ? InsecureServerCredentials.create() : tls.createServerCredentials())
                 .bossEventLoopGroup(eventLoops.getClientGroup(Lane.CONSENSUS))
                 .workerEventLoopGroup(eventLoops.getServerGroup())
-                .channelFactory(() -> PeerPortGuard.createServerChannel(tls != null))
+                .channelFactory(() -> PeerPortGuard.createServerChannel(tls))
                 .withOption(ChannelOption.SO_REUSEADDR, true)
                 .directExecutor()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -83,7 +83,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
                 .keepAliveTimeout(5, TimeUnit.SECONDS)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
-                .intercept(new PeerVerifier(identity, tls != null))
+                .intercept(new PeerVerifier(identity, tls))
                 .addService(new HandshakeService(identity));
         services.forEach(builder::addService);
         Server server = builder.build().start();

@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.server.transport;
 
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.dellwyn.skyline.server.security.PeerTls;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
@@ -12,11 +14,15 @@ import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Charges each connection that the peer port accepts to an {@link AnonymousBudget} until it has shown a node
- * certificate. Without TLS there are no credentials, so its first bytes are enough.
+ * certificate. Without TLS there are no credentials, so its first bytes are enough. Closes a connection whose
+ * authority is no longer trusted.
  */
 final class PeerPortGuard extends ChannelInboundHandlerAdapter {
     /** The public port leaves a quarter of the file descriptors to the peers and the storage. */
@@ -31,21 +37,23 @@ final class PeerPortGuard extends ChannelInboundHandlerAdapter {
     /** Well below the TLS handshake timeout, 10 s, of a peer that waits in the accept queue. */
     private static final Duration MAX_ACCEPT_DELAY = Duration.ofSeconds(3);
 
+    private static final Duration TRUST_CHECK_INTERVAL = Duration.ofSeconds(1);
+
     private final AnonymousBudget budget = new AnonymousBudget(
             MAX_ANONYMOUS_COUNT,
             Integer.MAX_VALUE,
             Runtime.getRuntime().maxMemory() / 32,
             MAX_ACCEPT_DELAY,
             SystemRuntime.INSTANCE::getMonotonicNs);
-    private final boolean requiresCertificate;
+    private final @Nullable PeerTls peerTls;
 
-    private PeerPortGuard(boolean requiresCertificate) {
-        this.requiresCertificate = requiresCertificate;
+    private PeerPortGuard(@Nullable PeerTls peerTls) {
+        this.peerTls = peerTls;
     }
 
-    static ServerChannel createServerChannel(boolean requiresCertificate) {
+    static ServerChannel createServerChannel(@Nullable PeerTls peerTls) {
         ServerChannel channel = new ReflectiveChannelFactory<>(EventLoops.getServerChannelType()).newChannel();
-        channel.pipeline().addFirst(new PeerPortGuard(requiresCertificate));
+        channel.pipeline().addFirst(new PeerPortGuard(peerTls));
         return channel;
     }
 
@@ -85,17 +93,29 @@ final class PeerPortGuard extends ChannelInboundHandlerAdapter {
             account.runCharged(byteCount, () -> context.fireChannelRead(message));
             SslHandler tls = channel.pipeline().get(SslHandler.class);
             boolean hasSession = tls != null && tls.handshakeFuture().isSuccess();
-            boolean isNode = !requiresCertificate
+            boolean isNode = peerTls == null
                     || (hasSession && PeerVerifier.isNodeSession(tls.engine().getSession()));
             if (isNode && account.tryAuthenticate()) {
                 channel.pipeline().remove(this);
                 channel.config().setAutoRead(true);
+                if (peerTls != null && tls != null) {
+                    startTrustChecks(peerTls, tls.engine());
+                }
             } else if (inputByteCount > MAX_ANONYMOUS_INPUT_BYTES) {
                 var _ = context.close();
             } else {
                 account.setHeldBytes(hasSession ? HELD_BYTES_PER_INPUT_BYTE * inputByteCount : inputByteCount);
                 channel.config().setAutoRead(account.tryContinueReading());
             }
+        }
+
+        private void startTrustChecks(PeerTls trust, SSLEngine engine) {
+            Future<?> checks = TaskGuard.repeatTask(channel.eventLoop(), TRUST_CHECK_INTERVAL, () -> {
+                if (!trust.isTrusted(engine.getSession())) {
+                    closeConnection();
+                }
+            });
+            var _ = channel.closeFuture().addListener(_ -> checks.cancel(false));
         }
 
         /** A decoder asks for the rest of a partial record even while reading is paused. */

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.proto.HandshakeGrpc;
 import com.dellwyn.skyline.server.proto.NodeIdentity;
 import com.dellwyn.skyline.server.proto.RecoveryGrpc;
 import com.dellwyn.skyline.server.runtime.VersionRange;
+import com.dellwyn.skyline.server.security.PeerTls;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.google.common.cache.CacheBuilder;
 import io.grpc.CallOptions;
@@ -49,17 +50,17 @@ final class PeerVerifier implements ServerInterceptor {
 
     private final PeerIdentity identity;
     private final String localTarget;
-    private final boolean requiresCertificate;
+    private final @Nullable PeerTls tls;
     private final ConcurrentMap<String, Boolean> loggedRefusals = CacheBuilder.newBuilder()
             .expireAfterWrite(LOG_INTERVAL)
             .maximumSize(MAX_LOGGED_REFUSAL_COUNT)
             .<String, Boolean>build()
             .asMap();
 
-    PeerVerifier(PeerIdentity identity, boolean requiresCertificate) {
+    PeerVerifier(PeerIdentity identity, @Nullable PeerTls tls) {
         this.identity = identity;
         this.localTarget = formatTarget(identity.clusterName(), identity.nodeId());
-        this.requiresCertificate = requiresCertificate;
+        this.tls = tls;
     }
 
     /** Returns the interceptor that adds the verified headers to the calls from {@code caller} to {@code targetNodeId}. */
@@ -84,9 +85,14 @@ final class PeerVerifier implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        if (requiresCertificate && !isNodeSession(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION))) {
+        SSLSession session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
+        if (tls != null && !isNodeSession(session)) {
             return refuseCall(
                     call, Status.PERMISSION_DENIED.withDescription("The peer port requires a node certificate"));
+        }
+        if (tls != null && session != null && !tls.isTrusted(session)) {
+            return refuseCall(
+                    call, Status.UNAVAILABLE.withDescription("The caller's certificate is not valid under ca.pem"));
         }
         String refusal = findRefusal(String.valueOf(call.getMethodDescriptor().getServiceName()), headers);
         return refusal == null

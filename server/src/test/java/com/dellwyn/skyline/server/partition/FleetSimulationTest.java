@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.server.partition.handoff.GrantCollector;
 import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
 import com.dellwyn.skyline.server.partition.handoff.RowCollector;
 import com.dellwyn.skyline.server.partition.state.Rows;
@@ -27,6 +28,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interleaves updates, handoffs, crashes, repeated commands, snapshots and expiry, and compares with a model. */
 class FleetSimulationTest {
@@ -45,6 +47,7 @@ class FleetSimulationTest {
     private Random random;
     private long nowMs;
     private boolean isUpgraded;
+    private boolean revokesGrants;
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("skyline.seeds", 60));
@@ -63,6 +66,13 @@ class FleetSimulationTest {
         runSimulation(seed, 100 + 20 * (seed % 60));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+    void revocationOfUnusedGrantsMatchesTheModel(int seed) {
+        revokesGrants = true;
+        runSimulation(seed, 0);
+    }
+
     private void runSimulation(int seed, int upgradeStep) {
         random = new Random(seed);
         fleet.partitions.forEach(partition -> partition.formatVersion = 6);
@@ -74,6 +84,10 @@ class FleetSimulationTest {
             nowMs += random.nextInt(10) == 0 ? 1 : 0;
             fleet.partitions.forEach(partition -> partition.nowMs = nowMs);
             runRandomStep();
+            if (revokesGrants) {
+                refuseCreation(selectId());
+                runWithCrash(() -> collectGrants(random.nextInt(PARTITION_COUNT)));
+            }
             forgetFreedRows();
             fleet.partitions.forEach(partition -> {
                 partition.expiredIds.forEach(id -> getModel(id).markExpired());
@@ -88,6 +102,7 @@ class FleetSimulationTest {
                     .toArray());
         }
         IntStream.range(0, PARTITION_COUNT).forEach(fleet::finishHandoffs);
+        IntStream.range(0, revokesGrants ? PARTITION_COUNT : 0).forEach(this::collectGrants);
         for (int count = 0; !messages.isEmpty(); count++) {
             assertThat(count).as("deliveries without faults").isLessThan(10_000);
             deliverMessage(messages.removeFirst());
@@ -127,6 +142,16 @@ class FleetSimulationTest {
                 }
             }
         }
+    }
+
+    /** The grant stays in the network for later updates. */
+    private void refuseCreation(ByteString id) {
+        Redirect redirect = fleet.sendRefusedUpdate(id, random.nextInt(PARTITION_COUNT));
+        grantedMessages.add(new Message(redirect.getOwner(), id, List.of(), false, redirect.getGrant()));
+    }
+
+    private void collectGrants(int partition) {
+        new GrantCollector(fleet.createLeader(partition), fleet).collectGrants(PARTITION_COUNT);
     }
 
     private void moveRows(int source) {

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.server.partition.handoff.GrantCollector;
 import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
 import com.dellwyn.skyline.server.partition.handoff.RowCollector;
 import com.dellwyn.skyline.server.partition.state.RowExtensions;
@@ -16,6 +17,7 @@ import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.HoldCommand;
 import com.dellwyn.skyline.server.proto.partition.Operation;
+import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.Restart;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
@@ -29,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules of holds in a partition's log. HoldSimulationTest runs them in a cluster with faults. */
 class HoldTest {
@@ -231,6 +234,57 @@ class HoldTest {
         assertThat(sendCommand(createHold("late"))).isEqualTo("TOO_MANY_ENDED_IDS");
         var _ = isHeldAfter(Duration.ofMinutes(1));
         assertThat(sendCommand(createHold("b"))).isEqualTo(OK);
+    }
+
+    @Test
+    void releasesInAdvanceBlockNoOtherSubject() {
+        owner.createTruck(ID, 0);
+        ByteString otherSubject = ByteString.copyFromUtf8("other");
+        IntStream.range(0, 2_100)
+                .forEach(index -> sendCommand(createRelease("id-" + index).setSubject(otherSubject)));
+        sendCommand(createRelease("of-admin").setSubject(otherSubject).setAdmin(true));
+        moveTruck(other);
+
+        assertThat(sendCommand(createHold("id-0").setSubject(otherSubject))).isEqualTo("ID_ENDED");
+        assertThat(sendCommand(createHold("id-2099").setSubject(otherSubject))).isEqualTo("TOO_MANY_ENDED_IDS");
+        assertThat(sendCommand(createHold("of-admin"))).isEqualTo("ID_ENDED");
+        assertThat(sendCommand(createHold("id-0"))).isEqualTo(OK);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the holds that have begun and ended count toward one limit for all subjects",
+            withExceptions = AssertionError.class)
+    void endedHoldsOfOneSubjectBlockNoOther() {
+        owner.createTruck(ID, 0);
+        for (int index = 0; index < 2_000; index++) {
+            sendCommand(createHold("id-" + index));
+            sendCommand(createRelease("id-" + index));
+        }
+
+        assertThat(sendCommand(createHold("a").setSubject(ByteString.copyFromUtf8("other"))))
+                .isEqualTo(OK);
+    }
+
+    @Test
+    void releasesForUnknownTrucksTakeBoundedMemory() {
+        SimulatedPartition partition = new SimulatedFleet(1).partitions.getFirst();
+        GrantCollector collector = new GrantCollector(partition, fleet);
+        for (int index = 0; index < 5_000; index++) {
+            Operation.Builder operation = Operation.newBuilder().setTruckId(ByteString.copyFromUtf8("T" + index));
+            Grant grant = partition
+                    .executeOperation(operation.clone().setFirstOwner(0))
+                    .getRedirects(0)
+                    .getGrant();
+            BatchResult result = partition.executeOperation(operation
+                    .setGrant(grant)
+                    .addUpdates(FieldUpdate.newBuilder().setHold(createRelease("a"))));
+            assertThat(result.getOutcomes(0)).isEqualTo(index < 1_000 ? Outcome.APPLIED : Outcome.HOLD_REFUSED);
+        }
+
+        collector.collectGrants(1);
+
+        assertThat(partition.state.getPointers().getRowCount()).isEqualTo(1_000);
     }
 
     @Test

@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.partition.handoff.ClaimReader;
+import com.dellwyn.skyline.server.partition.handoff.GrantCollector;
 import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
 import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
 import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
 import com.dellwyn.skyline.server.partition.handoff.RowCollector;
+import com.dellwyn.skyline.server.partition.state.Directory;
 import com.dellwyn.skyline.server.partition.state.Effects;
 import com.dellwyn.skyline.server.partition.state.Field;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
+import com.dellwyn.skyline.server.partition.state.RowTable;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.Snapshots;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
@@ -27,6 +30,7 @@ import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -73,6 +77,7 @@ class OwnershipRepairTest implements RemotePartitions {
     private Random random;
     private long nowMs;
     private boolean hasFaults = true;
+    private boolean revokesGrants;
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("skyline.seeds", 100));
@@ -96,6 +101,7 @@ class OwnershipRepairTest implements RemotePartitions {
             }
             assertThat(repairPermits.availablePermits()).isEqualTo(PARTITION_COUNT);
             partitions.forEach(this::finishHandoffs);
+            partitions.stream().filter(_ -> revokesGrants).forEach(this::collectGrants);
             for (ByteString id : IDS) {
                 assertThat(listRows(id, partitions))
                         .as(id.toStringUtf8())
@@ -109,6 +115,13 @@ class OwnershipRepairTest implements RemotePartitions {
             }
             hasFaults = true;
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void revocationOfUnusedGrantsLeavesOneOwner(int seed) {
+        revokesGrants = true;
+        everyTruckHasOneOwnerAndKeepsItsLaterUpdates(seed);
     }
 
     @Test
@@ -182,6 +195,9 @@ class OwnershipRepairTest implements RemotePartitions {
         try {
             if (partition.isRepairing()) {
                 repairOwnership(partition);
+            } else if (revokesGrants && random.nextInt(3) > 0) {
+                refuseCreation(selectElement(IDS), partition);
+                collectGrants(partition);
             } else {
                 runServingTask(partition);
             }
@@ -190,6 +206,30 @@ class OwnershipRepairTest implements RemotePartitions {
         }
         busyPartitions.remove(partition);
         IDS.forEach(this::assertServedRowsAreCurrent);
+    }
+
+    private void refuseCreation(ByteString id, Partition firstOwner) {
+        Partition directory = partitions.get(TruckIds.findDirectory(id, PARTITION_COUNT));
+        failIf(directory.isRepairing());
+        Operation.Builder operation = Operation.newBuilder().setTruckId(id);
+        Redirect redirect = directory
+                .executeOperation(operation.clone().setFirstOwner(firstOwner.number))
+                .getRedirects(0);
+        issuedGrants.add(new IssuedGrant(id, redirect));
+        Partition owner = partitions.get(redirect.getOwner());
+        failIf(owner.isRepairing());
+        owner.executeOperation(operation.setGrant(redirect.getGrant()).addUpdates(SimulatedFleet.REFUSED_UPDATE));
+    }
+
+    private boolean hasRevokedGrant(ByteString id) {
+        return partitions.stream()
+                .map(partition -> partition.state.getPointers())
+                .anyMatch(pointers -> pointers.findSlot(id) != RowTable.NO_SLOT
+                        && Rows.getPointerAgeMs(pointers.getRow(pointers.findSlot(id))) == Directory.REVOCATION_AGE_MS);
+    }
+
+    private void collectGrants(Partition partition) {
+        new GrantCollector(partition, this).collectGrants(PARTITION_COUNT);
     }
 
     private void runServingTask(Partition partition) {
@@ -286,6 +326,8 @@ class OwnershipRepairTest implements RemotePartitions {
                 issuedGrants.add(new IssuedGrant(id, next));
             }
         }
+        // The directory has yet to learn of a revocation.
+        failIf(revokesGrants && hasRevokedGrant(id));
         throw new AssertionError("the redirects of " + id.toStringUtf8() + " form a cycle");
     }
 
@@ -364,8 +406,9 @@ class OwnershipRepairTest implements RemotePartitions {
         }
 
         Effects applyCommand(Command.Builder command) {
-            return appendEntry(
-                    command.setFormatVersion(Formats.VERSION).setTimeMs(++nowMs).build());
+            return appendEntry(command.setFormatVersion(revokesGrants ? VersionRange.VERSION_8 : Formats.VERSION)
+                    .setTimeMs(++nowMs)
+                    .build());
         }
 
         void truncateLog() {

@@ -9,9 +9,13 @@ import com.dellwyn.skyline.server.partition.handoff.LedPartition;
 import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.ExportRows;
 import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
+import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.Operation;
+import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -31,6 +35,11 @@ import java.util.stream.IntStream;
 /** Partitions whose leaders' tasks can crash around any commit, and whose past commands can be delivered again. */
 final class SimulatedFleet implements RemotePartitions {
     private record Delivery(SimulatedPartition target, Command command) {}
+
+    static final FieldUpdate REFUSED_UPDATE = FieldUpdate.newBuilder()
+            .setPrice(1)
+            .setRequiredCarrierId("no truck's carrier")
+            .build();
 
     final List<SimulatedPartition> partitions;
 
@@ -84,6 +93,19 @@ final class SimulatedFleet implements RemotePartitions {
             partition.formatVersion = VersionRange.BUILD.max();
             partition.advanceAge(Duration.ZERO);
         }
+    }
+
+    /** Registers {@code id}, sends its owner an update that is refused, and returns the grant. */
+    Redirect sendRefusedUpdate(ByteString id, int firstOwner) {
+        Operation.Builder operation = Operation.newBuilder().setTruckId(id);
+        Redirect redirect = partitions
+                .get(TruckIds.findDirectory(id, partitions.size()))
+                .executeOperation(operation.clone().setFirstOwner(firstOwner))
+                .getRedirects(0);
+        partitions
+                .get(redirect.getOwner())
+                .executeOperation(operation.setGrant(redirect.getGrant()).addUpdates(REFUSED_UPDATE));
+        return redirect;
     }
 
     void finishHandoffs(int source) {

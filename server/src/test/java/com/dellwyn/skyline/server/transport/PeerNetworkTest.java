@@ -30,7 +30,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -250,6 +253,37 @@ final class PeerNetworkTest {
                         .check(HealthCheckRequest.getDefaultInstance())
                         .getStatus())
                 .isEqualTo(ServingStatus.SERVING);
+    }
+
+    @Test
+    void openConnectionEndsWithTheTrustInItsAuthority() throws IOException {
+        Credentials.create(directory.resolve("old"), List.of());
+        Credentials.create(directory.resolve("new"), List.of());
+        TlsFiles oldFiles = Credentials.getNodeTlsFiles(directory.resolve("old"));
+        TlsFiles newFiles = Credentials.getNodeTlsFiles(directory.resolve("new"));
+        Path bundle = Files.writeString(
+                directory.resolve("bundle.pem"),
+                Files.readString(oldFiles.authorityCertificate()) + Files.readString(newFiles.authorityCertificate()));
+        PeerTls tls = createTls(new TlsFiles(bundle, newFiles.certificate(), newFiles.privateKey()));
+        networks.add(serveHealth(new PeerNetwork(PeerIdentity.createUnbound("test", SERVER_ID), _ -> address, tls)));
+        Future<?> trustedCall = startWatch(createNetwork("test", newFiles));
+        PeerNetwork withdrawn =
+                createNetwork("test", new TlsFiles(bundle, oldFiles.certificate(), oldFiles.privateKey()));
+        Future<?> withdrawnCall = startWatch(withdrawn);
+
+        tls.setIdentity(PeerTls.Identity.readFiles(newFiles));
+
+        await().atMost(Duration.ofSeconds(30)).until(withdrawnCall::isDone);
+        assertThatThrownBy(() -> callNode(withdrawn, SERVER_ID)).hasMessageContaining("UNAVAILABLE");
+        assertThatThrownBy(() -> trustedCall.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    }
+
+    /** Returns a future that completes when the call fails. */
+    private static Future<?> startWatch(PeerNetwork network) {
+        var responses = HealthGrpc.newBlockingStub(network.getChannel(SERVER_ID, PeerChannels.Lane.REQUESTS))
+                .watch(HealthCheckRequest.getDefaultInstance());
+        responses.next();
+        return CompletableFuture.supplyAsync(responses::hasNext, Thread::startVirtualThread);
     }
 
     private static PeerTls createTls(TlsFiles files) {

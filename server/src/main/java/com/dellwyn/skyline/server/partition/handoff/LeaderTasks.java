@@ -40,6 +40,7 @@ public final class LeaderTasks {
     private static final long FULL_TARGET_RETRY_DELAY_MS = 5_000;
     private static final Duration PREPARATION_RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(2);
+    private static final Duration GRANT_COLLECTION_INTERVAL = Duration.ofSeconds(3);
     private static final Duration MIN_EXPIRY_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MIN_AGE_ENTRY_INTERVAL = Duration.ofSeconds(1);
 
@@ -59,6 +60,7 @@ public final class LeaderTasks {
     private final HandoffProtocol protocol;
     private final HandoffPlanner planner;
     private final RowCollector collector;
+    private final GrantCollector grantCollector;
     private final Set<Integer> busyTargets = ConcurrentHashMap.newKeySet();
 
     /** By target that had no memory, the time until which it gets no trucks. */
@@ -87,6 +89,7 @@ public final class LeaderTasks {
         this.protocol = new HandoffProtocol(local, remotes);
         this.planner = new HandoffPlanner(local, lifetimes.tombstoneRetention());
         this.collector = new RowCollector(local, remotes);
+        this.grantCollector = new GrantCollector(local, remotes);
     }
 
     /** Repeats {@code preparation} in the background until it succeeds. */
@@ -104,6 +107,9 @@ public final class LeaderTasks {
             repeatUntilStopped(this::computeHandoffInterval, this::startHandoffs);
         });
         startScans(COLLECTION_INTERVAL, () -> collector.dropPointers(views.get().getDirectoryCount()));
+        startScans(
+                GRANT_COLLECTION_INTERVAL,
+                () -> grantCollector.collectGrants(views.get().getDirectoryCount()));
         HoldTimer holdTimer = new HoldTimer(local, unrecordedAgeMs);
         executor.execute(() -> repeatUntilStopped(holdTimer::getDelay, holdTimer::expireDueHolds));
         startExpiry(lifetimes.positionTtl(), collector::expirePositions);

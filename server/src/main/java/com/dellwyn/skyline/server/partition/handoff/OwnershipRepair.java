@@ -102,7 +102,7 @@ public final class OwnershipRepair {
             int bucketCount = Math.ceilDiv(MIN_SCAN_COUNT, partitionCount);
             for (int bucket = 0; bucket < bucketCount; bucket++) {
                 Iterables.partition(listTruckIds(bucket, bucketCount, fencedClaims), MAX_REQUEST_TRUCK_COUNT)
-                        .forEach(ids -> reassignTrucks(readStableClaims(ids)));
+                        .forEach(this::repairTrucks);
             }
         } finally {
             permits.release();
@@ -110,6 +110,22 @@ public final class OwnershipRepair {
         positions.remove(local.getPartition());
         local.commitCommand(
                 Command.newBuilder().setFinishRepair(FinishRepair.newBuilder().addAllPeers(positions.values())));
+    }
+
+    /** A directory that lacks the entry for a kept row may meanwhile let another partition create the truck. */
+    private void repairTrucks(List<ByteString> ids) {
+        List<ByteString> pendingIds = ids;
+        while (!pendingIds.isEmpty()) {
+            Collection<TruckClaims> trucks = readStableClaims(pendingIds);
+            reassignTrucks(trucks);
+            pendingIds = trucks.stream()
+                    .flatMap(truck -> truck
+                            .selectOwner()
+                            .filter(owner -> owner.getOwner() == local.getPartition() && truck.lacksEntry(owner))
+                            .stream())
+                    .map(Ownership::getTruckId)
+                    .toList();
+        }
     }
 
     private void fenceLostEntries(long repairSequence) {

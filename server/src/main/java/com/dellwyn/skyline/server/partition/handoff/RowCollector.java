@@ -31,7 +31,7 @@ public final class RowCollector {
     /** Gateways with an outdated cache entry follow the pointer for this long, and then ask the directory. */
     private static final long POINTER_RETENTION_MS = Duration.ofMinutes(5).toMillis();
 
-    private static final int MAX_ROWS_PER_ENTRY = 2_000;
+    static final int MAX_ROWS_PER_ENTRY = 2_000;
 
     private record AgedRows(RowView view, long ageMs) {}
 
@@ -57,7 +57,7 @@ public final class RowCollector {
                     continue;
                 }
                 int directory = TruckIds.findDirectory(Rows.getId(row), directoryCount);
-                if (directory != local.getPartition()) {
+                if (directory != local.getPartition() && Rows.getOwner(row) != local.getPartition()) {
                     trucksByDirectory
                             .computeIfAbsent(directory, _ -> new ArrayList<>())
                             .add(rows.toOwnership(index).toBuilder()

@@ -22,6 +22,13 @@ record TruckClaims(
         return rows.stream().anyMatch(row -> row.getOwner() == partition);
     }
 
+    /** Returns whether the directory serves, and has yet to name {@code owner}, which has a row. */
+    boolean lacksEntry(Ownership owner) {
+        return hasRow(owner.getOwner())
+                && !repairingPartitions.contains(directory)
+                && !owner.equals(pointers.get(directory));
+    }
+
     /** Two served rows are a handoff. Returns its source, which stays a valid owner if the handoff is cancelled. */
     Optional<Ownership> findServedRow() {
         return rows.stream().filter(this::hasServingOwner).min(OWNERSHIP_NUMBER_ORDER);

@@ -125,6 +125,7 @@ final class BatchExecutor {
             HoldRefusal refusal = state.getHolds().executeCommand(operation, slot, forbidsGrowth, effects);
             if (refusal != null) {
                 result.putHoldRefusals(result.getOutcomesCount(), refusal);
+                markUnusedGrant(operation, slot);
             }
             result.addOutcomes(refusal == null ? Outcome.APPLIED : Outcome.HOLD_REFUSED);
             return;
@@ -188,9 +189,17 @@ final class BatchExecutor {
             addOutcome(row, next, update, expires, result);
             row = next;
         }
+        markUnusedGrant(operation, slot);
         if (hasAppeared) {
             // Scans skip an absent truck, so its position can be far past the TTL.
             state.expireIfDue(slot, command.getPositionTtlMs(), effects);
+        }
+    }
+
+    /** Otherwise the directory would keep the registration of a refused truck for good. */
+    private void markUnusedGrant(Operation operation, int slot) {
+        if (slot == RowTable.NO_SLOT && state.getFormatVersion() >= VersionRange.VERSION_8) {
+            directory.markUnusedGrant(operation.getTruckId(), operation.getGrant(), state.getAgeMs());
         }
     }
 

@@ -24,6 +24,9 @@ public final class Directory {
     /** The stored age that marks the pointer of a registration. Its owner may not have created the truck. */
     private static final long REGISTRATION_AGE_MS = Long.MAX_VALUE;
 
+    /** The stored age that marks the pointer of a revoked grant, which is due for deletion at once. */
+    public static final long REVOCATION_AGE_MS = -Rows.MAX_TIME_MS;
+
     private final int partition;
     private final RowTable trucks;
     private final RowTable pointers;
@@ -33,6 +36,9 @@ public final class Directory {
     private long expirySequence;
     private long writerWatermarkMs;
     private long forgottenTimeMs = Rows.NEVER_MS;
+
+    /** Not replicated, and only a hint for the leader's scans. */
+    private long unusedGrantCount;
 
     Directory(int partition, RowTable trucks, RowTable pointers) {
         this.partition = partition;
@@ -90,15 +96,24 @@ public final class Directory {
                 .build();
     }
 
-    void applyRelocate(Relocate relocate, Effects effects) {
+    /** {@code skipsFreedNumbers} is set since format 8. */
+    void applyRelocate(Relocate relocate, boolean skipsFreedNumbers, Effects effects) {
         for (Ownership truck : relocate.getTrucksList()) {
             ByteString id = truck.getTruckId();
             int slot = pointers.findSlot(id);
             if (slot == RowTable.NO_SLOT
-                    ? relocate.getRepair() && trucks.findSlot(id) == RowTable.NO_SLOT
-                    : pointers.getOwnershipNumber(slot) < truck.getOwnershipNumber()) {
+                    ? !relocate.getRepair() || trucks.findSlot(id) != RowTable.NO_SLOT
+                    : pointers.getOwnershipNumber(slot) >= truck.getOwnershipNumber()) {
+                continue;
+            }
+            if (skipsFreedNumbers && slot == RowTable.NO_SLOT && truck.getOwnershipNumber() <= ownershipNumberFloor) {
+                // A delayed relocation from before the entry was freed must not supersede the new one.
+                pointers.putRow(
+                        id, Rows.createPointer(id, truck.getOwner(), REGISTRATION_AGE_MS), ownershipNumberFloor + 1);
+            } else {
                 replaceWithPointer(truck, effects.ageMs, effects);
             }
+            unusedGrantCount += truck.getOwner() == partition ? 1 : 0;
         }
     }
 
@@ -159,10 +174,52 @@ public final class Directory {
         if (slot != RowTable.NO_SLOT
                 && Rows.getPointerAgeMs(pointers.getRow(slot)) == REGISTRATION_AGE_MS
                 && Rows.getOwner(pointers.getRow(slot)) == partition) {
-            ownershipNumberFloor = Math.max(ownershipNumberFloor, pointers.getOwnershipNumber(slot));
-            grantFences.put(partition, effects.sequence);
-            pointers.removeRow(id);
+            dropEntry(id, slot, effects);
         }
+    }
+
+    /** Records that {@code grant}, which proves absence, has created no truck. It stays valid. */
+    void markUnusedGrant(ByteString id, Grant grant, long ageMs) {
+        if (grant.getDirectory() != partition) {
+            pointers.putRow(id, Rows.createPointer(id, partition, ageMs), grant.getOwnershipNumber());
+        }
+        unusedGrantCount++;
+    }
+
+    /** Returns a number that changes whenever this partition gets a pointer to itself that a leader should collect. */
+    public long getUnusedGrantCount() {
+        return unusedGrantCount;
+    }
+
+    /**
+     * Ends the grant of {@code truck}, whose {@code owner} is its directory, if it is still unused. For another directory that is
+     * like a handoff of the truck to it.
+     */
+    void revokeGrant(Ownership truck, Effects effects) {
+        ByteString id = truck.getTruckId();
+        int slot = pointers.findSlotAtOwnershipNumber(truck);
+        if (slot == RowTable.NO_SLOT || Rows.getOwner(pointers.getRow(slot)) != partition) {
+            return;
+        }
+        if (truck.getOwner() == partition) {
+            dropEntry(id, slot, effects);
+        } else {
+            pointers.putRow(
+                    id, Rows.createPointer(id, truck.getOwner(), REVOCATION_AGE_MS), truck.getOwnershipNumber() + 1);
+        }
+    }
+
+    boolean isRevoked(ByteString id, Grant grant) {
+        int slot = pointers.findSlot(id);
+        return slot != RowTable.NO_SLOT
+                && Rows.getPointerAgeMs(pointers.getRow(slot)) == REVOCATION_AGE_MS
+                && pointers.getOwnershipNumber(slot) == grant.getOwnershipNumber() + 1;
+    }
+
+    private void dropEntry(ByteString id, int slot, Effects effects) {
+        ownershipNumberFloor = Math.max(ownershipNumberFloor, pointers.getOwnershipNumber(slot));
+        grantFences.put(partition, effects.sequence);
+        pointers.removeRow(id);
     }
 
     /** Gives the freed truck {@code id} a row with its removal again, unless it has been created since. */

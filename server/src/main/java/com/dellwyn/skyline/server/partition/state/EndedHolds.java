@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.state;
 
 import com.dellwyn.skyline.server.proto.partition.EndedHoldIds;
+import com.dellwyn.skyline.server.proto.partition.HoldCommand;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
  * their truck in a handoff. They are not in its row, which every update copies.
  *
  * <p>Invariant: for an hour of age after an id has ended, the truck's owner either has that id or refuses every new hold.
+ * Since format 8, an id that a subject other than an admin releases in advance ends only for that subject, in both ways.
  */
 final class EndedHolds {
     static final long RETENTION_MS = Duration.ofHours(1).toMillis();
@@ -24,6 +26,15 @@ final class EndedHolds {
 
     /** Bounds the header of a snapshot and an adoption, at 12 bytes per id. */
     private static final int MAX_ID_COUNT = 300_000;
+
+    /** The ids that subjects release in advance leave a tenth of each limit to the holds of others. */
+    private static final int ADVANCE_PERCENT = 90;
+
+    /** Anyone can invent trucks, whose entries and registrations take the memory of real ones. */
+    private static final int MAX_REGISTERED_TRUCK_COUNT = 1_000;
+
+    /** A byte that no UTF-8 text has. */
+    private static final ByteString SEPARATOR = ByteString.copyFrom(new byte[] {-1});
 
     private static final long PRUNE_INTERVAL_MS = Duration.ofMinutes(1).toMillis();
     private static final int TRUCK_BYTES = 280;
@@ -42,10 +53,21 @@ final class EndedHolds {
 
     private final Map<ByteString, TruckEntry> entries = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
     private int idCount;
+    private int registeredCount;
 
     boolean hasEnded(ByteString truckId, ByteString holdId) {
         TruckEntry entry = entries.get(truckId);
         return entry != null && entry.expiryAgesMs.containsKey(TruckIds.computeHash(holdId));
+    }
+
+    /** Returns whether the id of {@code command} has ended for its subject. */
+    boolean hasEnded(ByteString truckId, HoldCommand command) {
+        return hasEnded(truckId, command.getHoldId())
+                || hasEnded(truckId, scopeId(command.getSubject(), command.getHoldId()));
+    }
+
+    boolean admitsUnknownTruck(ByteString truckId) {
+        return registeredCount < MAX_REGISTERED_TRUCK_COUNT || hasTruck(truckId);
     }
 
     boolean hasTruck(ByteString truckId) {
@@ -53,9 +75,10 @@ final class EndedHolds {
     }
 
     /** Returns whether {@link #hasEnded} is exact for the truck, and there is capacity for the end of another hold. */
-    boolean admitsHold(ByteString truckId, long ageMs) {
+    boolean admitsHold(ByteString truckId, ByteString subject, long ageMs) {
         TruckEntry entry = entries.get(truckId);
         return idCount < MAX_ID_COUNT
+                && !hasEnded(truckId, createOverflowId(subject))
                 && (entry == null || (entry.overflowAgeMs < ageMs && entry.expiryAgesMs.size() < MAX_TRUCK_ID_COUNT));
     }
 
@@ -67,13 +90,26 @@ final class EndedHolds {
     /** Records the release of a hold that has not begun. Without capacity, the truck refuses every new hold instead. */
     void addUnusedId(ByteString truckId, ByteString holdId, boolean isRegistered, boolean forbidsGrowth, long ageMs) {
         TruckEntry entry = getEntry(truckId);
-        entry.isRegistered |= isRegistered;
+        markRegistered(entry, isRegistered);
         if (hasEnded(truckId, holdId)
                 || (!forbidsGrowth && idCount < MAX_ID_COUNT && entry.expiryAgesMs.size() < MAX_TRUCK_ID_COUNT)) {
             addId(truckId, holdId, ageMs);
         } else {
             entry.overflowAgeMs = ageMs + RETENTION_MS;
         }
+    }
+
+    /** Like {@link #addUnusedId}, but affects only the holds of the subject of {@code release}. */
+    void addUnusedIdOfSubject(
+            ByteString truckId, HoldCommand release, boolean isRegistered, boolean forbidsGrowth, long ageMs) {
+        ByteString id = hasEnded(truckId, release.getHoldId())
+                ? release.getHoldId()
+                : scopeId(release.getSubject(), release.getHoldId());
+        boolean hasCapacity = !forbidsGrowth
+                && idCount < MAX_ID_COUNT / 100 * ADVANCE_PERCENT
+                && getEntry(truckId).expiryAgesMs.size() < MAX_TRUCK_ID_COUNT / 100 * ADVANCE_PERCENT;
+        ByteString storedId = hasCapacity || hasEnded(truckId, id) ? id : createOverflowId(release.getSubject());
+        addUnusedId(truckId, storedId, isRegistered, false, ageMs);
     }
 
     /**
@@ -96,6 +132,7 @@ final class EndedHolds {
             }
             return isEmpty;
         });
+        registeredCount -= registeredIds.size();
         return registeredIds;
     }
 
@@ -118,12 +155,13 @@ final class EndedHolds {
         if (ended.hasOverflowRemainingMs()) {
             entry.overflowAgeMs = Math.max(entry.overflowAgeMs, ageMs + ended.getOverflowRemainingMs());
         }
-        entry.isRegistered |= ended.getRegistered();
+        markRegistered(entry, ended.getRegistered());
     }
 
     void removeTruck(ByteString truckId) {
         TruckEntry entry = entries.remove(truckId);
         idCount -= entry == null ? 0 : entry.expiryAgesMs.size();
+        registeredCount -= entry != null && entry.isRegistered ? 1 : 0;
     }
 
     long getByteCount() {
@@ -144,6 +182,21 @@ final class EndedHolds {
         }
         return (entry.overflowAgeMs < ageMs ? ended : ended.setOverflowRemainingMs(entry.overflowAgeMs - ageMs))
                 .build();
+    }
+
+    /** Part of the stored format. */
+    private static ByteString scopeId(ByteString subject, ByteString holdId) {
+        return subject.concat(SEPARATOR).concat(holdId);
+    }
+
+    /** Returns the id that stands for all those of {@code subject} that there was no capacity for. */
+    private static ByteString createOverflowId(ByteString subject) {
+        return scopeId(subject, ByteString.EMPTY);
+    }
+
+    private void markRegistered(TruckEntry entry, boolean isRegistered) {
+        registeredCount += isRegistered && !entry.isRegistered ? 1 : 0;
+        entry.isRegistered |= isRegistered;
     }
 
     private TruckEntry getEntry(ByteString truckId) {

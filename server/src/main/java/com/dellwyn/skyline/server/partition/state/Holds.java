@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.proto.partition.HoldsState;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.dellwyn.skyline.server.proto.partition.StoredHold;
+import com.dellwyn.skyline.server.runtime.VersionRange;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
@@ -72,8 +73,8 @@ public final class Holds {
         return endedHolds.copyAll(state.getAgeMs());
     }
 
-    boolean hasEnded(ByteString truckId, ByteString holdId) {
-        return endedHolds.hasEnded(truckId, holdId);
+    boolean hasEnded(ByteString truckId, HoldCommand hold) {
+        return endedHolds.hasEnded(truckId, hold);
     }
 
     /** Adds the ids of a backup that was taken {@code elapsedMs} ago. */
@@ -112,15 +113,9 @@ public final class Holds {
             return changeHold(slot, current, command, effects);
         }
         if (command.getRelease()) {
-            if (forbidsGrowth && slot == RowTable.NO_SLOT) {
-                return HoldRefusal.MEMORY_EXHAUSTED;
-            }
-            boolean isRegistered =
-                    slot == RowTable.NO_SLOT && operation.getGrant().getDirectory() == state.getPartition();
-            endedHolds.addUnusedId(truckId, command.getHoldId(), isRegistered, forbidsGrowth, effects.ageMs);
-            return null;
+            return releaseUnusedId(operation, slot == RowTable.NO_SLOT, forbidsGrowth, effects.ageMs);
         }
-        if (endedHolds.hasEnded(truckId, command.getHoldId())) {
+        if (endedHolds.hasEnded(truckId, command)) {
             return HoldRefusal.ID_ENDED;
         }
         return slot == RowTable.NO_SLOT ? HoldRefusal.TRUCK_ABSENT : beginHold(slot, command, forbidsGrowth, effects);
@@ -143,7 +138,11 @@ public final class Holds {
 
     /** Returns whether the row in {@code slot} must stay for its ended ids, which a new owner of its truck would lack. */
     boolean retainsRow(int slot) {
-        return endedHolds.hasTruck(Rows.getId(trucks.getRow(slot)));
+        return hasEndedIds(Rows.getId(trucks.getRow(slot)));
+    }
+
+    public boolean hasEndedIds(ByteString truckId) {
+        return endedHolds.hasTruck(truckId);
     }
 
     /** Call it for each row that gets a hold otherwise than by {@link #executeCommand}. */
@@ -188,6 +187,26 @@ public final class Holds {
         trucks.forEachRow(this::addDeadline);
     }
 
+    private @Nullable HoldRefusal releaseUnusedId(
+            Operation operation, boolean isUnknownTruck, boolean forbidsGrowth, long ageMs) {
+        if (forbidsGrowth && isUnknownTruck) {
+            return HoldRefusal.MEMORY_EXHAUSTED;
+        }
+        ByteString truckId = operation.getTruckId();
+        HoldCommand command = operation.getUpdates(0).getHold();
+        boolean isVersion8 = state.getFormatVersion() >= VersionRange.VERSION_8;
+        boolean isRegistered = isUnknownTruck && operation.getGrant().getDirectory() == state.getPartition();
+        if (isVersion8 && isUnknownTruck && !endedHolds.admitsUnknownTruck(truckId)) {
+            return HoldRefusal.TOO_MANY_ENDED_IDS;
+        }
+        if (isVersion8 && !command.getAdmin()) {
+            endedHolds.addUnusedIdOfSubject(truckId, command, isRegistered, forbidsGrowth, ageMs);
+        } else {
+            endedHolds.addUnusedId(truckId, command.getHoldId(), isRegistered, forbidsGrowth, ageMs);
+        }
+        return null;
+    }
+
     private @Nullable HoldRefusal beginHold(int slot, HoldCommand command, boolean forbidsGrowth, Effects effects) {
         byte[] row = trucks.getRow(slot);
         if (!Rows.isTruck(row)) {
@@ -202,7 +221,7 @@ public final class Holds {
             return HoldRefusal.PRICE_EXCEEDED;
         } else if (forbidsGrowth) {
             return HoldRefusal.MEMORY_EXHAUSTED;
-        } else if (!endedHolds.admitsHold(Rows.getId(row), effects.ageMs)) {
+        } else if (!endedHolds.admitsHold(Rows.getId(row), command.getSubject(), effects.ageMs)) {
             return HoldRefusal.TOO_MANY_ENDED_IDS;
         }
         StoredHold.Builder hold =

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition.state;
 
 import com.dellwyn.skyline.server.partition.backup.RestoreGate;
 import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.DropPointers;
 import com.dellwyn.skyline.server.proto.partition.ExpirePositions;
 import com.dellwyn.skyline.server.proto.partition.ExpireTombstones;
 import com.dellwyn.skyline.server.proto.partition.FencePeer;
@@ -81,7 +82,7 @@ public final class PartitionState {
             }
             case SETTLE -> handoffs.applySettle(command.getSettle(), effects);
             case RELOCATE -> relocateTrucks(command.getRelocate(), effects);
-            case DROP_POINTERS -> directory.applyDropPointers(command.getDropPointers());
+            case DROP_POINTERS -> dropPointers(command.getDropPointers(), effects);
             case EXPIRE_TOMBSTONES -> expireTombstones(command.getExpireTombstones(), effects);
             case EXPIRE_POSITIONS -> expirePositions(command.getExpirePositions(), effects);
             case EXPIRE_HOLDS -> holds.expireHolds(effects);
@@ -120,7 +121,8 @@ public final class PartitionState {
             byte[] row = trucks.getRow(slot);
             return (Rows.isTruck(row) ? response.setRow(ByteString.copyFrom(row)) : response.setAbsent(true)).build();
         }
-        if (directory.provesAbsence(id, request.getGrant())) {
+        // A read has obtained its grant itself. The truck was absent at that moment if the grant has created none.
+        if (directory.provesAbsence(id, request.getGrant()) || directory.isRevoked(id, request.getGrant())) {
             return response.setAbsent(true).build();
         }
         Redirect redirect =
@@ -319,7 +321,17 @@ public final class PartitionState {
             effects.refusal = "a repair has outdated the pointers of partition %d at sequence %d"
                     .formatted(relocate.getSource(), relocate.getSourceSequence());
         } else if (!restarts.isRepairing()) {
-            directory.applyRelocate(relocate, effects);
+            directory.applyRelocate(relocate, getFormatVersion() >= VersionRange.VERSION_8, effects);
+        }
+    }
+
+    private void dropPointers(DropPointers drop, Effects effects) {
+        directory.applyDropPointers(drop);
+        for (Ownership truck : drop.getUnusedGrantsList()) {
+            // The next owner would lack the ended ids.
+            if (!restarts.isRepairing() && !holds.hasEndedIds(truck.getTruckId())) {
+                directory.revokeGrant(truck, effects);
+            }
         }
     }
 

@@ -15,8 +15,7 @@ final class RestoredHolds {
         return restored.hasHold()
                 && !Rows.isHeld(row)
                 && !(state.getFormatVersion() >= VersionRange.VERSION_8
-                        && state.getHolds()
-                                .hasEnded(Rows.getId(row), restored.getHold().getHoldId()));
+                        && state.getHolds().hasEnded(Rows.getId(row), restored.getHold()));
     }
 
     /** Returns whether the hold of {@code restored} has time left, and its id would still be known if it had ended since. */
