@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.PartitionGrowth;
 import com.dellwyn.skyline.server.proto.PartitionGrowth.Stage;
 import io.grpc.Status;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -30,6 +31,15 @@ public final class PartitionGrowthPlanner {
     private record StageKey(long stageVersion) {}
 
     public static final int MAX_PARTITION_COUNT = 4096;
+
+    /** An idle replica takes about 0.1% of a core, and several times that during a growth. See journal/idle-replicas.md. */
+    private static final int MAX_REPLICAS_PER_CORE = 192;
+
+    /** One thread runs all groups of a node, so further cores do not raise its limit. */
+    private static final int MAX_COUNTED_CORES = 4;
+
+    /** An empty replica takes about a tenth of this. */
+    private static final long HEAP_BYTES_PER_REPLICA = 2 << 20;
 
     /** A gateway's probes from before a stage stay valid for 2 s, and a zone subscribes to a new partition within that time. */
     private static final long STAGE_DURATION_MS = 2500;
@@ -66,14 +76,47 @@ public final class PartitionGrowthPlanner {
                                     .formatted(replicaCount, machineCount))
                     .asRuntimeException();
         }
+        List<GroupPlacement> addedGroups =
+                InitialPlacement.placePartitions(state.getMembersList(), state.getPartitionsList(), partitionCount);
+        state.getMembersList().forEach(member -> requireCapacity(member, state.getPartitionsList(), addedGroups));
         long version = state.getVersion() + 1;
         return state.toBuilder()
                 .setVersion(version)
                 .addEarlierPartitionCounts(currentCount)
                 .setGrowth(PartitionGrowth.newBuilder().setStageVersion(version))
-                .addAllPartitions(InitialPlacement.placePartitions(
-                        state.getMembersList(), state.getPartitionsList(), partitionCount))
+                .addAllPartitions(addedGroups)
                 .build();
+    }
+
+    /** Partitions cannot be removed, so a cluster that they saturate would stay down. */
+    private static void requireCapacity(Member member, List<GroupPlacement> groups, List<GroupPlacement> addedGroups) {
+        long addedCount = countReplicas(member, addedGroups);
+        long replicaCount = countReplicas(member, groups) + addedCount;
+        int coreCount = Math.max(1, member.getCoreCount());
+        long maxReplicaCount = Math.min(
+                (long) MAX_REPLICAS_PER_CORE * Math.min(coreCount, MAX_COUNTED_CORES),
+                member.getHeapBytes() == 0
+                        ? Long.MAX_VALUE
+                        : Math.ceilDiv(member.getHeapBytes(), HEAP_BYTES_PER_REPLICA));
+        if (addedCount > 0 && replicaCount > maxReplicaCount) {
+            throw Status.FAILED_PRECONDITION
+                    .withDescription(
+                            "partition_count is %d, which would put %d replicas on node %d, but its limit is %d (cores: %d, heap: %d MB). Add fewer partitions, or add nodes first"
+                                    .formatted(
+                                            groups.size() + addedGroups.size(),
+                                            replicaCount,
+                                            member.getNodeId(),
+                                            maxReplicaCount,
+                                            coreCount,
+                                            member.getHeapBytes() >> 20))
+                    .asRuntimeException();
+        }
+    }
+
+    private static long countReplicas(Member member, List<GroupPlacement> groups) {
+        return groups.stream()
+                .filter(group -> group.getTargetNodeIdsList().contains(member.getNodeId()))
+                .count();
     }
 
     /** Returns {@code state} with at least {@code partitionCount} partitions, of which the added ones have no hosts. */
