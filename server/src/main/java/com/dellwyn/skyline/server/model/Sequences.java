@@ -71,6 +71,11 @@ public final class Sequences {
         return sequence < RECOVERY_BASE && sequence - getBase(sequence) >= MAX_RESTART_OFFSET;
     }
 
+    /** Returns whether {@code sequence} is above all bases, where it does not identify its log. */
+    public static boolean isAboveBases(long sequence) {
+        return getBase(sequence) == RECOVERY_BASE;
+    }
+
     /** Returns a sequence above those of every earlier log, whose base may be unknown. */
     public static long computeRecoverySequence(long nowMs) {
         return RECOVERY_BASE + Math.clamp(nowMs, 0, (END_SEQUENCE - RECOVERY_BASE) / 2);

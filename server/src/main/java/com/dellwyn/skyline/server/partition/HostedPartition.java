@@ -50,6 +50,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -90,10 +91,19 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private static final Duration SAMPLE_POLL_INTERVAL = Duration.ofMillis(10);
     private static final long IDLE_DURATION_MS = 1_000;
 
+    /**
+     * The least mean time between two calls of {@link #commitCommand}. Entries with updates are at least 2 ms apart, so a log
+     * uses fewer sequences than {@link Sequences#computeRestartSequence} skips.
+     */
+    private static final Duration COMMAND_INTERVAL = Duration.ofNanos(2_500_000);
+
+    private static final Duration COMMAND_BURST = COMMAND_INTERVAL.multipliedBy(100);
+
     private final NodeRuntime runtime;
     private final int partition;
     private final ChangeFeed feed;
     private final Environment environment;
+    private final AtomicLong nextCommandNs = new AtomicLong(Long.MIN_VALUE);
     private final Counter appliedCounter;
     private final Counter expiredCounter;
     private final Counter entryCounter;
@@ -338,6 +348,12 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     @Override
     public long commitCommand(Command.Builder command) {
+        long nowNs = runtime.getMonotonicNs();
+        long dueNs = nextCommandNs.updateAndGet(
+                previousNs -> Math.max(previousNs, nowNs - COMMAND_BURST.toNanos()) + COMMAND_INTERVAL.toNanos());
+        if (dueNs > nowNs) {
+            Tasks.sleepFor(runtime, Duration.ofNanos(dueNs - nowNs));
+        }
         return awaitReplica(proposeCommand(command)).requireAccepted();
     }
 

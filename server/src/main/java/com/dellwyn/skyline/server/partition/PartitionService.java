@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
 import com.dellwyn.skyline.server.partition.state.Formats;
@@ -148,6 +149,11 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
                 observer, Tasks.gatherResults(runtime, reads, CONFIRM_TIMEOUT).thenApply(results -> {
                     ConfirmResponse.Builder response = ConfirmResponse.newBuilder();
                     results.forEach(read -> response.putSequences(read.getKey(), read.getValue()));
+                    results.stream()
+                            .filter(read -> Sequences.isAboveBases(read.getValue()))
+                            .forEach(read -> Optional.ofNullable(partitions.get(read.getKey()))
+                                    .flatMap(hosted -> hosted.getRestarts().findOrigin())
+                                    .ifPresent(gap -> response.putOriginSequences(read.getKey(), gap.getAfter())));
                     response.setRestoring(results.stream()
                             .map(read -> partitions.get(read.getKey()))
                             .anyMatch(hosted -> hosted != null && hosted.isLockedForRestore()));

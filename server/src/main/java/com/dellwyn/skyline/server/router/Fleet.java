@@ -108,6 +108,14 @@ public interface Fleet {
      */
     CompletableFuture<long[]> confirmSequences();
 
+    /**
+     * Returns a sequence from before the log of {@code partition} continued above all bases, if {@link #confirmSequences} has
+     * learned one, or else 0. Only that identifies such a log.
+     */
+    default long getOriginSequence(int partition) {
+        return 0;
+    }
+
     /** Returns whether a result of {@link #confirmSequences} lacks a partition because this node does not reach most of its replicas. */
     default boolean isCutOff(long[] sequences) {
         return false;

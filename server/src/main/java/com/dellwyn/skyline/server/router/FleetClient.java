@@ -174,6 +174,11 @@ public final class FleetClient implements Fleet, AutoCloseable {
     }
 
     @Override
+    public long getOriginSequence(int partition) {
+        return confirmer.getOriginSequence(partition);
+    }
+
+    @Override
     public Optional<Confirmation> findLatestConfirmation() {
         return confirmer.findLatestConfirmation();
     }

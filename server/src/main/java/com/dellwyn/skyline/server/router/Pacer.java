@@ -63,6 +63,8 @@ public final class Pacer {
 
     private void runFlush() {
         long nowNanos = runtime.getMonotonicNs();
+        // A request during the flush must wait too: a partition's sequences rely on this limit of its entries.
+        earliestNanos = nowNanos + DELAY_PER_OPERATION_NANOS;
         isScheduled.set(false);
         int operationCount = flush.getAsInt();
         if (operationCount >= LOAD_OPERATION_COUNT) {

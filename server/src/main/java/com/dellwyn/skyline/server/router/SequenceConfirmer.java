@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -43,6 +44,7 @@ public final class SequenceConfirmer {
     private final Supplier<ClusterView> views;
     private final Leaders leaders;
     private final BatchConfirmations batchConfirmations = new BatchConfirmations();
+    private final Map<Integer, Long> originSequences = new ConcurrentHashMap<>();
 
     private CompletableFuture<long[]> latestRound = CompletableFuture.completedFuture(new long[0]);
     private boolean isLatestRoundOpen;
@@ -77,6 +79,11 @@ public final class SequenceConfirmer {
 
     public Optional<Confirmation> findLatestConfirmation() {
         return batchConfirmations.findConfirmation(views.get().getProbedPartitionCount());
+    }
+
+    /** See {@link Fleet#getOriginSequence}. */
+    long getOriginSequence(int partition) {
+        return originSequences.getOrDefault(partition, 0L);
     }
 
     /** Returns whether the last round failed because a partition is locked for a restore. */
@@ -159,6 +166,7 @@ public final class SequenceConfirmer {
                 stub -> stub.confirmSequences(
                         ConfirmRequest.newBuilder().addAllPartitions(asked).build()),
                 response -> {
+                    response.map(ConfirmResponse::getOriginSequencesMap).ifPresent(originSequences::putAll);
                     replies.add(new Reply(
                             nodeId,
                             asked,

@@ -48,7 +48,7 @@ final class ClusterNode {
     final ControlAgent agent;
 
     private final SimulatedNetwork network;
-    private final NodeEnvironment environment;
+    final NodeEnvironment environment;
     private final BackendRoles roles;
     private @Nullable SimulatedGateway gateway;
 

@@ -53,7 +53,7 @@ final class SimulatedGateway extends SkylineGrpc.SkylineImplBase {
     private final ClusterAdmin admin;
     final FleetClient fleet;
     private final List<ScheduledExecutorService> eventLoops;
-    private final QueryService queries;
+    final QueryService queries;
     private int streamCount;
 
     SimulatedGateway(int nodeId, NodeEnvironment environment, ViewStore views, ClusterAdmin admin) {

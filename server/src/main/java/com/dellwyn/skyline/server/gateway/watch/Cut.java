@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.gateway.watch;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.model.Statuses;
+import com.dellwyn.skyline.server.router.Fleet;
 import com.dellwyn.skyline.server.router.SequenceConfirmer;
 import io.grpc.Status;
 import java.util.Arrays;
@@ -106,6 +107,16 @@ public final class Cut {
 
     boolean isFullyConfirmed() {
         return Arrays.stream(sequences).noneMatch(sequence -> sequence == UNCONFIRMED);
+    }
+
+    /** Throws OUT_OF_RANGE if this min_cut is from other logs than those of {@code fleet} that have continued above all bases. */
+    void requireSameOrigins(Fleet fleet) {
+        for (int partition = 0; partition < sequences.length; partition++) {
+            long origin = fleet.getOriginSequence(partition);
+            if (origin != 0 && !Sequences.isAboveBases(sequences[partition])) {
+                Sequences.requireSameLog("min_cut[" + partition + "]", sequences[partition], origin);
+            }
+        }
     }
 
     /** Throws OUT_OF_RANGE if {@code confirmed}, which was probed after this min_cut arrived, lies below it or in other logs. */

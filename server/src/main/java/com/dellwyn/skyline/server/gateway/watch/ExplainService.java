@@ -37,6 +37,7 @@ final class ExplainService {
         Cut minCut = Cut.parseMinCut(request.getMinCutList(), services.views().get());
         Cut confirmed = services.freshness().confirmCut().join();
         minCut.requireReachedBy(confirmed);
+        minCut.requireSameOrigins(fleet);
         GetTruckResponse latest = fleet.getTruck(request.getTruckId()).join();
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             GetTruckResponse read = latest;

@@ -40,6 +40,7 @@ final class OneShotQuery implements FrameSink {
                 .thenComposeAsync(
                         confirmed -> {
                             minCut.requireReachedBy(confirmed);
+                            minCut.requireSameOrigins(services.fleet());
                             WatchSession session = loop.openSession(this);
                             var _ = firstFrame.whenCompleteAsync((_, _) -> session.unsubscribeAndClose(), eventLoop);
                             session.addQuery(

@@ -406,6 +406,7 @@ public final class WatchSession {
         QueryDefinition definition = QueryDefinition.parse(request);
         ClusterView view = services.views().get();
         Cut minCut = Cut.parseMinCut(request.getMinCutList(), view);
+        minCut.requireSameOrigins(services.fleet());
         GatewayQuery query = new GatewayQuery(this, queryId, definition, minCut, Cut.EMPTY);
         if (request.hasResume()) {
             query.setHeldAnswer(

@@ -107,6 +107,13 @@ public final class Restarts {
                 .findFirst();
     }
 
+    /** Returns the gap with which the log has continued above all bases. Thread-safe. */
+    public Optional<SequenceGap> findOrigin() {
+        return listGaps().stream()
+                .filter(gap -> !Sequences.isAboveBases(gap.getAfter()) && Sequences.isAboveBases(gap.getBefore()))
+                .findFirst();
+    }
+
     /** Returns the feed cursor after {@code sequence}. One of base 0 gets the base to which its log has moved. Thread-safe. */
     public long toCursor(long sequence) {
         return Sequences.lacksBase(sequence)
