@@ -77,6 +77,7 @@ final class EngineCluster implements Upstream {
         for (Tile tile : tiles) {
             spanTimers.add(new SpanTimer());
             zones.add(new Zone(tile, sequences.length, settings, this, spanTimers.getLast(), MemoryBudget.UNLIMITED));
+            zones.getLast().getAssembler().setDigestKey(zones.size());
         }
         tiles.forEach(_ -> pendingBatches.add(new ConcurrentLinkedQueue<>()));
         IntStream.range(0, sequences.length).forEach(_ -> pendingInventories.add(new ConcurrentLinkedQueue<>()));

@@ -55,6 +55,7 @@ final class CandidateStore {
     /** The last copy of each changed slot. A slot without an origin keeps its id until the cut is published. */
     private Int2ObjectLinkedOpenHashMap<byte[]> changedTrucks = new Int2ObjectLinkedOpenHashMap<>();
 
+    private long digestKey = Inventory.NO_KEY;
     private long changedBytes;
     private byte[] probe = {};
     private int probeHash;
@@ -68,6 +69,15 @@ final class CandidateStore {
 
     static long packOrigin(int partition, int partitionSlot) {
         return (long) partition << 32 | partitionSlot;
+    }
+
+    long getDigestKey() {
+        return digestKey;
+    }
+
+    /** The store must be empty. */
+    void setDigestKey(long key) {
+        digestKey = key;
     }
 
     int getSlotLimit() {
@@ -97,7 +107,7 @@ final class CandidateStore {
     long getDigest(int slot, long origin) {
         return origins.getLong(slot) == origin
                 ? digests.getLong(slot)
-                : Inventory.computeDigest(extraCopies.get(slot).get(origin));
+                : Inventory.computeDigest(extraCopies.get(slot).get(origin), digestKey);
     }
 
     /** Adds the copy of an origin that holds none, and returns the truck's slot. */
@@ -132,7 +142,7 @@ final class CandidateStore {
     void replaceCopy(int slot, long origin, byte[] truck) {
         if (origins.getLong(slot) == origin) {
             markChanged(slot, truck);
-            digests.set(slot, Inventory.computeDigest(truck));
+            digests.set(slot, Inventory.computeDigest(truck, digestKey));
             listener.onTruckChanged(slot, truck);
         } else {
             extraCopies.computeIfAbsent(slot, _ -> new Long2ObjectArrayMap<>()).put(origin, truck);

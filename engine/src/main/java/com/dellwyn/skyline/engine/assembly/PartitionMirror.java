@@ -48,7 +48,7 @@ final class PartitionMirror implements SlotChanges.Visitor {
      */
     byte[] startStream(long generation) {
         oldestGeneration = Math.min(oldestGeneration, generation);
-        Inventory inventory = new Inventory(zoneSlots.size());
+        Inventory inventory = new Inventory(zoneSlots.size(), store.getDigestKey());
         Int2IntMaps.fastForEach(zoneSlots, entry -> {
             long origin = CandidateStore.packOrigin(partition, entry.getIntKey());
             inventory.addEntry(entry.getIntKey(), store.getDigest(entry.getIntValue(), origin));

@@ -96,6 +96,11 @@ public final class ZoneAssembler {
         Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store));
     }
 
+    /** Sets the key of the digests in this zone's inventories, which no writer may know. Call it before the first batch. */
+    public void setDigestKey(long key) {
+        store.setDigestKey(key);
+    }
+
     /** {@code byteCountListener} gets the length of each snapshot, and of each other large batch, before it is decoded. */
     public void setBatchListener(IntConsumer byteCountListener) {
         batchListener = byteCountListener;

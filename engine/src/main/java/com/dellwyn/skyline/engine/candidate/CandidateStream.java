@@ -78,18 +78,21 @@ final class CandidateStream {
 
     /**
      * Starts the stream with the trucks in {@code reachingSlots}, and sends the slots in which those that are not hidden
-     * differ from the zone's encoded {@code inventory}. {@code digests} and {@code hidingKeys} are by slot. A truck that the zone holds stays
+     * differ from the zone's encoded {@code inventory}. {@code hidingKeys} are by slot. A truck that the zone holds stays
      * shipped until the sweep, because its test is the slowest and nearly always fails. Calls for different streams may be
      * concurrent.
      */
-    void writeSnapshot(BitSet reachingSlots, byte[] inventory, long[] digests, IntToLongFunction hidingKeys) {
+    void writeSnapshot(BitSet reachingSlots, byte[] inventory, IntToLongFunction hidingKeys) {
         isStarted = true;
         BitSet isOutdated = new BitSet();
         // A bit set would grow with the value of a slot that this partition does not have.
         IntArrayList unreachingSlots = new IntArrayList();
+        long key = Inventory.decodeKey(inventory);
+        byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
         Inventory.decode(inventory, (slot, digest) -> {
             if (reachingSlots.get(slot)) {
-                (digest == digests[slot] ? isShipped : isOutdated).set(slot);
+                boolean isEqual = digest == Inventory.computeDigest(trucks.readTruck(slot, buffer), key);
+                (isEqual ? isShipped : isOutdated).set(slot);
             } else {
                 unreachingSlots.add(slot);
             }

@@ -225,7 +225,7 @@ final class LocalPruner {
     }
 
     /** Starts added streams: writes the snapshot of each for its inventory. Call it between batches. */
-    void startStreams(List<CandidateStream> newStreams, List<byte[]> inventories, long[] digests) {
+    void startStreams(List<CandidateStream> newStreams, List<byte[]> inventories) {
         parallelism.runAll(newStreams.size(), position -> {
             CandidateStream stream = newStreams.get(position);
             BitSet reachingSlots = new BitSet();
@@ -235,10 +235,7 @@ final class LocalPruner {
                 }
             }
             stream.writeSnapshot(
-                    reachingSlots,
-                    inventories.get(position),
-                    digests,
-                    slot -> computeHidingKey(rows.findRow(slot), stream));
+                    reachingSlots, inventories.get(position), slot -> computeHidingKey(rows.findRow(slot), stream));
         });
         for (CandidateStream stream : newStreams) {
             stream.streamShippedSlots().forEach(slot -> states.setShipped(rows.findRow(slot), stream.index, true));

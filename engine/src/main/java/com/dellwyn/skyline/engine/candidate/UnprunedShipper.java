@@ -38,7 +38,7 @@ final class UnprunedShipper {
     }
 
     /** Writes the snapshot of each of {@code streams} for its inventory. It reads each truck once for all of them. */
-    void startStreams(List<CandidateStream> streams, List<byte[]> inventories, long[] digests) {
+    void startStreams(List<CandidateStream> streams, List<byte[]> inventories) {
         List<Predicate<byte[]>> tests = streams.stream()
                 .map(stream -> Objects.requireNonNull(predicates.get(stream)))
                 .toList();
@@ -54,11 +54,7 @@ final class UnprunedShipper {
         }
         for (int index = 0; index < streams.size(); index++) {
             streams.get(index)
-                    .writeSnapshot(
-                            selectedSlots.get(index),
-                            inventories.get(index),
-                            digests,
-                            _ -> DistanceScale.UNHIDEABLE_KEY);
+                    .writeSnapshot(selectedSlots.get(index), inventories.get(index), _ -> DistanceScale.UNHIDEABLE_KEY);
             startedPredicates.put(streams.get(index), tests.get(index));
         }
     }

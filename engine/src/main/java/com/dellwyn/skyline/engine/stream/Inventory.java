@@ -8,9 +8,13 @@ import java.nio.ByteOrder;
 /**
  * The trucks that a zone holds of one partition, each as its slot there (4 bytes) and a digest of its record (8). A new
  * stream sends only what differs, whichever replica, term or coordinator the trucks came from. Two different records
- * have the same digest with a probability of 2^-64; see journal/shared-feedback.md.
+ * have the same digest with a probability of 2^-64; see journal/shared-feedback.md. The key of the digests (8 bytes) precedes
+ * the entries, unless it is {@link #NO_KEY}.
  */
 public final class Inventory {
+    /** Selects the digests of cluster version 7, for which a writer can compute records that collide. */
+    public static final long NO_KEY = 0;
+
     private static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES;
 
     /** Receives decoded entries. */
@@ -20,8 +24,11 @@ public final class Inventory {
 
     private final ByteBuffer buffer;
 
-    public Inventory(int entryCount) {
-        buffer = wrap(new byte[entryCount * ENTRY_BYTES]);
+    public Inventory(int entryCount, long key) {
+        buffer = wrap(new byte[(key == NO_KEY ? 0 : Long.BYTES) + entryCount * ENTRY_BYTES]);
+        if (key != NO_KEY) {
+            buffer.putLong(key);
+        }
     }
 
     public void addEntry(int slot, long digest) {
@@ -34,12 +41,18 @@ public final class Inventory {
         return buffer.array();
     }
 
+    public static long decodeKey(byte[] inventory) {
+        return inventory.length % ENTRY_BYTES == Long.BYTES ? wrap(inventory).getLong() : NO_KEY;
+    }
+
     public static void decode(byte[] inventory, Visitor visitor) {
-        if (inventory.length % ENTRY_BYTES != 0) {
+        int keyBytes = inventory.length % ENTRY_BYTES;
+        if (keyBytes != 0 && keyBytes != Long.BYTES) {
             throw new IllegalArgumentException(
-                    "an inventory has %d bytes, which is no multiple of %d".formatted(inventory.length, ENTRY_BYTES));
+                    "an inventory has %d bytes, which is no multiple of %d, with or without a key"
+                            .formatted(inventory.length, ENTRY_BYTES));
         }
-        for (ByteBuffer input = wrap(inventory); input.hasRemaining(); ) {
+        for (ByteBuffer input = wrap(inventory).position(keyBytes); input.hasRemaining(); ) {
             int slot = input.getInt();
             if (slot < 0) {
                 throw new IllegalArgumentException("an inventory has the negative slot " + slot);
@@ -48,9 +61,11 @@ public final class Inventory {
         }
     }
 
-    /** Each step is a bijection, so records of one length that differ in one word never collide. */
-    public static long computeDigest(byte[] truck) {
+    public static long computeDigest(byte[] truck, long key) {
         int length = TruckRecord.getByteCount(truck);
+        if (key != NO_KEY) {
+            return SipHash.computeHash(key, truck, length);
+        }
         ByteBuffer record = wrap(truck);
         long digest = length;
         for (int offset = 0; offset < length; offset += Long.BYTES) {

@@ -60,7 +60,7 @@ final class EquipmentPrunerTest {
         CandidateStream stream =
                 new CandidateStream(new Area(new Tile(0, -0.1, 0.1, -0.1, 0.1)), trucks, new ShippingCounters());
         pruners.getFirst().addStreams(List.of(stream));
-        pruners.getFirst().startStreams(List.of(stream), List.of(new byte[0]), new long[slotCount]);
+        pruners.getFirst().startStreams(List.of(stream), List.of(new byte[0]));
         TruckStore shipped = new TruckStore();
 
         for (int batch = 0; batch < 200; batch++) {

@@ -11,6 +11,8 @@ import com.dellwyn.skyline.server.coordinator.answer.QueryBudget;
 import com.dellwyn.skyline.server.memory.ZoneAccount;
 import com.dellwyn.skyline.server.phase.EnginePhases;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.runtime.VersionRange;
+import com.google.common.hash.Hashing;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -102,6 +104,14 @@ final class ZoneLifecycle {
                 feed,
                 threads.parallelism(),
                 memory);
+        ClusterView view = services.views().get();
+        if (view.getActiveVersion() >= VersionRange.VERSION_8) {
+            // The cluster's id is random, and no client learns it.
+            zone.getAssembler()
+                    .setDigestKey(Hashing.sha256()
+                            .hashUnencodedChars(view.getClusterId())
+                            .asLong());
+        }
         queries = new ZoneQueries(zone, memory, shared.queryShare(), threads.main(), services.runtime());
         eventCounter = services.meters().counter("skyline.zone.events");
         creationNs = services.runtime().getMonotonicNs();
