@@ -8,6 +8,6 @@ watermark, so this could be repeated without bound. A timed update that cancels 
 
 **Rejected.** A limit at the gateway would give a retry a later time than its first attempt. A second table of writers for carriers would change snapshots, handoffs and backups.
 
-**Open.** A carrier that creates 20,000 writer ids in one partition still evicts other writers early. The watermark then reaches the age of the oldest evicted writer, and older retries end with `UNKNOWN`.
+**Later.** A carrier that created 20,000 writer ids in one partition still evicted other writers early, [until 0.8.0](carrier-blocks-other-writer.md).
 
 **Test.** `NumberedUpdateTest.sendTimeOfACarrierRefusesNoOtherWriter`.

@@ -2,6 +2,8 @@ package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.server.security.Caller;
 import com.google.common.base.Ascii;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.linecorp.armeria.common.logging.RequestLog;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
@@ -19,8 +21,10 @@ final class AuditLog {
     private static final AttributeKey<String> TARGET = AttributeKey.valueOf(AuditLog.class, "target");
     private static final int MAX_TEXT_LENGTH = 300;
 
-    /** Anyone can cause refusals, which must neither fill the disk nor displace the other entries. */
+    /** Anyone can cause refusals, which must neither fill the disk nor displace the other entries. This limit is per subject. */
     static final int MAX_REFUSALS_PER_SECOND = 20;
+
+    private static final int MAX_TOTAL_REFUSALS_PER_SECOND = 200;
 
     private final RefusalLimit anonymousRefusals;
     private final RefusalLimit subjectRefusals;
@@ -50,11 +54,12 @@ final class AuditLog {
 
     /** {@code caller} is null unless the request has had a valid token. */
     void logRefusal(ServiceRequestContext context, @Nullable Caller caller, Status status) {
-        long omittedCount = (caller == null ? anonymousRefusals : subjectRefusals).tryAcquire();
+        String subject = caller == null ? "" : caller.subject();
+        long omittedCount = (caller == null ? anonymousRefusals : subjectRefusals).tryAcquire(subject);
         if (omittedCount >= 0) {
             LOG.info(
                     "refusal subject={} address={} route={} outcome={} reason={} omitted_before={}",
-                    quoteText(caller == null ? "" : caller.subject()),
+                    quoteText(subject),
                     formatAddress(context),
                     formatRoute(context),
                     status.getCode(),
@@ -95,8 +100,8 @@ final class AuditLog {
 
     private static final class RefusalLimit {
         private final LongSupplier nanoClock;
+        private final Multiset<String> loggedSubjects = HashMultiset.create();
         private long second;
-        private int loggedCount;
         private long omittedCount;
 
         RefusalLimit(LongSupplier nanoClock) {
@@ -104,17 +109,18 @@ final class AuditLog {
         }
 
         /** Returns the number of entries omitted since the last one, or -1 if this one is omitted too. */
-        synchronized long tryAcquire() {
+        synchronized long tryAcquire(String subject) {
             long currentSecond = TimeUnit.NANOSECONDS.toSeconds(nanoClock.getAsLong());
             if (currentSecond != second) {
                 second = currentSecond;
-                loggedCount = 0;
+                loggedSubjects.clear();
             }
-            if (loggedCount == MAX_REFUSALS_PER_SECOND) {
+            if (loggedSubjects.count(subject) == MAX_REFUSALS_PER_SECOND
+                    || loggedSubjects.size() == MAX_TOTAL_REFUSALS_PER_SECOND) {
                 omittedCount++;
                 return -1;
             }
-            loggedCount++;
+            loggedSubjects.add(subject);
             long count = omittedCount;
             omittedCount = 0;
             return count;

@@ -81,4 +81,15 @@ class AuditLogTest {
         assertThat(entries.get(AuditLog.MAX_REFUSALS_PER_SECOND)).contains("owner of [query]");
         assertThat(entries.getLast()).endsWith("omitted_before=5");
     }
+
+    @Test
+    void refusalsOfOneSubjectHideNoneOfAnother() throws Exception {
+        for (int index = 0; index < AuditLog.MAX_REFUSALS_PER_SECOND + 5; index++) {
+            fixture.sendRequest("/v1/status", null, "Authorization", "Bearer query");
+        }
+        fixture.sendRequest("/v1/status", null, "Authorization", "Bearer hold");
+
+        assertThat(entries).hasSize(AuditLog.MAX_REFUSALS_PER_SECOND + 1);
+        assertThat(entries.getLast()).contains("owner of [hold]");
+    }
 }

@@ -19,10 +19,12 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeLogTest {
     private final LoggerContext context = new LoggerContext();
@@ -42,6 +44,26 @@ class NodeLogTest {
 
     @Test
     void blockedOutputBlocksNoLoggingThread() {
+        ByteArrayOutputStream written =
+                logWhileBlocked(index -> context.getLogger("test").error("entry {}", index));
+
+        await().atMost(Duration.ofSeconds(60))
+                .until(() -> written.toString(StandardCharsets.UTF_8).contains("entry 4000"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the log's queue is bounded and never blocks", withExceptions = AssertionError.class)
+    void blockedOutputLosesNoAuditEntry() {
+        ByteArrayOutputStream written = logWhileBlocked(index ->
+                context.getLogger("com.dellwyn.skyline.server.gateway.AuditLog").info("call {}", index));
+
+        context.stop();
+
+        assertThat(written.toString(StandardCharsets.UTF_8).lines().count()).isEqualTo(10_000);
+    }
+
+    /** Logs 10,000 entries while the output is blocked, and returns what that gets afterwards. */
+    private ByteArrayOutputStream logWhileBlocked(IntConsumer logger) {
         CompletableFuture<Void> unblocked = new CompletableFuture<>();
         ByteArrayOutputStream written = new ByteArrayOutputStream();
         getConsole().setOutputStream(new OutputStream() {
@@ -53,15 +75,13 @@ class NodeLogTest {
         });
 
         try {
-            assertThat(CompletableFuture.runAsync(() -> IntStream.range(0, 10_000)
-                            .forEach(index -> context.getLogger("test").error("entry {}", index))))
+            assertThat(CompletableFuture.runAsync(
+                            () -> IntStream.range(0, 10_000).forEach(logger)))
                     .succeedsWithin(Duration.ofSeconds(60));
         } finally {
             unblocked.complete(null);
         }
-
-        await().atMost(Duration.ofSeconds(60))
-                .until(() -> written.toString(StandardCharsets.UTF_8).contains("entry 4000"));
+        return written;
     }
 
     @Test

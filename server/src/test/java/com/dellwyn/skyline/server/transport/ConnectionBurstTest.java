@@ -8,9 +8,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulates a port with an {@link AnonymousBudget}, its accept queue and clients that retry, on virtual time. */
 class ConnectionBurstTest {
@@ -76,6 +78,19 @@ class ConnectionBurstTest {
             advanceTime(2_500);
             assertThat(servedCount).isEqualTo(expectedCount);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the start of a flood equals a burst of valid clients",
+            withExceptions = AssertionError.class)
+    void startOfAFloodDelaysNoClient() {
+        enqueueClients(500, 1, false, NEVER_MS);
+        enqueueClients(1, 1, true, 100);
+
+        advanceTime(2_500);
+
+        assertThat(servedCount).isEqualTo(1);
     }
 
     private void enqueueClients(int clientCount, int addressCount, boolean hasCredentials, int delayMs) {
