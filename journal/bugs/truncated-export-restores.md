@@ -6,6 +6,14 @@ Found by a reviewer of 0.7.0, a model. That release had removed the markers of [
 
 **Cost.** Three bytes per line. A part that `grep` or `head` has selected is refused like a truncated file, and the message names `jq -c .`, which removes the markers.
 
+| 200,000 trucks, one node, 4 shared vCPUs | `export` to JSON Lines | `GET /v1/export` |
+| --- | --- | --- |
+| 0.7.0 | 3.0 to 3.1 s | 3.3 to 4.3 s |
+| One JSON generator per line (dropped) | 3.8 to 4.2 s | 4.2 to 4.6 s |
+| One per page | 3.0 to 3.5 s | 4.0 to 4.4 s |
+
+Each cell has three or four calls in one run, not alternated. The later rows include all other changes of this release, and the rest of the HTTP difference was not traced.
+
 **Limits.** An export that 0.7.0 wrote, and CSV, have no marker. One that ends between rows is a valid export of a smaller fleet, so `restore` can only note that.
 
 **Tests.** `JsonLinesExportTest` and `HttpApiTest.exportsJsonLinesAndNeverTruncatesSilently`.
