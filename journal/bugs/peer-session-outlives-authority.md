@@ -7,7 +7,10 @@ The first fix only closed those connections. Its test, written by a model, showe
 
 **Fix.** The peer port checks each call's session against the present authorities, and each connection once a second. A session caches its acceptance until the files change.
 
-**Cost.** The last step of replacing the authority resets the connections that were opened with the old certificates, once.
+**What failed.** That passed its test and was committed, but the documented replacement then took three real nodes down for good: honest nodes also resumed their old sessions.
+A node now makes its calls on new channels after each change of its files (`PeerNetworkTest.connectedNodeOutlastsTheReplacementOfTheAuthority`). Nodes of 0.7.0 do not, so the authority must not be replaced during an upgrade.
+
+**Cost.** The last step of replacing the authority resets the streams that were opened with the old certificates, once.
 
 **Remains, by argument.** A directory without `gateway.pem` still serves `node.pem`. Serving a certificate reveals no key, and no new one can be issued without `ca-key.pem`. A key that a proxy was given ends with its authority, which now needs no restart.
 `read.token` is meant to export, and `dispatcher.token` cannot. A node does not check again the servers of its own outgoing connections.

@@ -15,6 +15,7 @@ import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.X509TrustManager;
@@ -36,6 +37,8 @@ public final class PeerTls {
 
     private volatile @Nullable X509TrustManager sessionTrustManager;
 
+    private final AtomicInteger identityCount = new AtomicInteger();
+
     public PeerTls() {
         try {
             trustManager = AdvancedTlsX509TrustManager.newBuilder().build();
@@ -54,6 +57,12 @@ public final class PeerTls {
         keyManager.updateIdentityCredentials(
                 identity.keyPair().certificateChain().toArray(X509Certificate[]::new),
                 identity.keyPair().privateKey());
+        identityCount.incrementAndGet();
+    }
+
+    /** Returns a number that rises after each new identity has taken effect. */
+    public int getIdentityCount() {
+        return identityCount.get();
     }
 
     /**

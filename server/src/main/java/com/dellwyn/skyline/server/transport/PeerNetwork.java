@@ -38,7 +38,8 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
     /** gRPC silently raises a shorter interval to this one, in servers too. */
     private static final long KEEP_ALIVE_INTERVAL_SECONDS = 10;
 
-    private record ConnectionKey(int nodeId, Lane lane, String address) {}
+    /** A channel resumes its TLS session, and so its certificate, at each reconnection. A new identity needs a new channel. */
+    private record ConnectionKey(int nodeId, Lane lane, String address, int identityCount) {}
 
     private final PeerIdentity identity;
     private final IntFunction<@Nullable String> addressResolver;
@@ -50,6 +51,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
     private final List<Server> servers = new CopyOnWriteArrayList<>();
     private final Future<?> reconnectTask;
     private volatile boolean closed;
+    private int previousIdentityCount;
 
     /**
      * Creates a network without a server.
@@ -65,7 +67,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
         this.reconnectTask = TaskGuard.repeatTask(
                 eventLoops.getClientGroup(Lane.CONSENSUS),
                 Duration.ofMillis(RECONNECT_INTERVAL_MS),
-                () -> connections.values().forEach(PeerConnection::reconnectIfBroken));
+                this::maintainConnections);
     }
 
     /** Serves {@code services} until {@link #close}, and returns the port, which is a free one if port 0 was given. */
@@ -117,6 +119,22 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
         eventLoops.close();
     }
 
+    /** Shuts a channel of an earlier identity down one interval late, when no call is about to start on it. Its calls continue. */
+    private void maintainConnections() {
+        connections.forEach((key, connection) -> {
+            if (key.identityCount() >= previousIdentityCount) {
+                connection.reconnectIfBroken();
+            } else if (connection.getChannel().shutdown().isTerminated()) {
+                connections.remove(key, connection);
+            }
+        });
+        previousIdentityCount = getIdentityCount();
+    }
+
+    private int getIdentityCount() {
+        return tls == null ? 0 : tls.getIdentityCount();
+    }
+
     private PeerConnection createConnection(ConnectionKey key) {
         HostPort address = HostPort.parse(key.address());
         ManagedChannel channel = NettyChannelBuilder.forAddress(address.host(), address.port(), channelCredentials)
@@ -161,7 +179,9 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
                 return local.getChannel().newCall(method, options);
             }
             return connections
-                    .computeIfAbsent(new ConnectionKey(nodeId, lane, address), PeerNetwork.this::createConnection)
+                    .computeIfAbsent(
+                            new ConnectionKey(nodeId, lane, address, getIdentityCount()),
+                            PeerNetwork.this::createConnection)
                     .getChannel()
                     .newCall(method, options);
         }

@@ -278,6 +278,25 @@ final class PeerNetworkTest {
         assertThatThrownBy(() -> trustedCall.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
     }
 
+    @Test
+    void connectedNodeOutlastsTheReplacementOfTheAuthority() throws IOException {
+        Credentials.create(directory.resolve("old"), List.of());
+        Credentials.create(directory.resolve("new"), List.of());
+        TlsFiles oldFiles = Credentials.getNodeTlsFiles(directory.resolve("old"));
+        TlsFiles newFiles = Credentials.getNodeTlsFiles(directory.resolve("new"));
+        PeerTls tls = createTls(oldFiles);
+        PeerNetwork node =
+                serveHealth(new PeerNetwork(PeerIdentity.createUnbound("test", SERVER_ID), _ -> address, tls));
+        networks.add(node);
+        Future<?> oldCall = startWatch(node);
+
+        tls.setIdentity(PeerTls.Identity.readFiles(newFiles));
+
+        assertThat(callNode(node, SERVER_ID)).isEqualTo(ServingStatus.SERVING);
+        await().atMost(Duration.ofSeconds(30)).until(oldCall::isDone);
+        assertThat(callNode(node, SERVER_ID)).isEqualTo(ServingStatus.SERVING);
+    }
+
     /** Returns a future that completes when the call fails. */
     private static Future<?> startWatch(PeerNetwork network) {
         var responses = HealthGrpc.newBlockingStub(network.getChannel(SERVER_ID, PeerChannels.Lane.REQUESTS))
