@@ -21,3 +21,5 @@ So an idle replica takes 0.085% of a core and 0.18 MB. The collapse at 512 is th
 | Stop the heartbeats of idle groups | Not built. The replication thread is under half of the cost, and a partition with trucks is never idle. |
 
 Every gateway and zone also pays for each partition of the cluster, wherever it runs. Thousands of partitions on dozens of nodes were not measured.
+
+One node that was created with 4,096 partitions and 4 GB became ready and took 30,000 updates, but gave no fresh answer within 90 s (K29). The machine had seven times as many runnable threads as cores, so that run decides nothing.

@@ -11,6 +11,6 @@ so the replica waits for the operator.
 
 **Cost.** Two syncs per write instead of one, in groups with one voter only.
 
-**Limit.** Damage that also destroys every later frame, such as a truncated file or one lost sector that holds both, still looks like a torn write. It equals an old disk of a sole voter, which is outside the failure model.
+**Limit.** Damage that also destroys every later frame, such as a truncated file or one lost sector that holds both, still looks like a torn write. That was [fixed later](truncated-log-of-a-sole-voter.md).
 
 **Test.** `DiskFaultTest.soleMemberNoticesCorruptionOfItsLastAcknowledgedCommandAfterCrash`.

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.Member;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionGrowthPlannerTest {
     @ParameterizedTest
@@ -24,6 +26,15 @@ class PartitionGrowthPlannerTest {
         assertThat(PartitionGrowthPlanner.startGrowth(createState(9, coreCount, heapMb), 2 * maxPartitionCount)
                         .getPartitionsCount())
                 .isEqualTo(2 * maxPartitionCount);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a growth is compared with the nodes' capacity", withExceptions = AssertionError.class)
+    void newClusterGetsNoMoreReplicasThanItsNodesCanRun() {
+        List<Member> members = createState(3, 1, 1024).getMembersList();
+
+        assertThatThrownBy(() -> InitialPlacement.placePartitions(members, List.of(), 1024))
+                .hasMessageContaining("its limit is 192");
     }
 
     private static ClusterState createState(int nodeCount, int coreCount, long heapMb) {

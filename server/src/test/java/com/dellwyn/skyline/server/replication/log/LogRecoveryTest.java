@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes logs of one group with conflicting terms, damages the files, and checks what a restart makes of them. */
 class LogRecoveryTest {
@@ -304,6 +305,17 @@ class LogRecoveryTest {
 
         assertThat(recoverLog(directory, 1)).isEqualTo(new RecoveredLog(history.getLast(), false));
         assertThat(recoverLog(directory, 1)).isEqualTo(new RecoveredLog(history.getLast(), false));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a read error may be transient, so it ends the start", withExceptions = IOException.class)
+    void unreadableSegmentCountsAsDamage() throws IOException {
+        writeHistory(directory, new Random(1));
+        Path segment = TestFiles.listSegments(directory).get(1);
+        Files.delete(segment);
+        Files.createDirectory(segment);
+
+        assertThat(recoverLog(directory, 1).damaged()).isTrue();
     }
 
     @Test
