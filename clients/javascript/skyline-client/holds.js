@@ -22,6 +22,11 @@ export class Holds {
   #gateways;
   /** @type {ExpiringMap<true>} The holds that an attempt with an unknown outcome could still begin. */
   #unsettled = new ExpiringMap(UNSETTLED_RETENTION_MS);
+  /**
+   * @type {ExpiringMap<true>} Those that this client has begun to release after a refusal. That request could end a later
+   *   hold of the id.
+   */
+  #releasing = new ExpiringMap(UNSETTLED_RETENTION_MS);
 
   /** @param {Gateways} gateways */
   constructor(gateways) {
@@ -41,6 +46,9 @@ export class Holds {
     const systemStartMs = Date.now();
     let hasUnknownOutcome = false;
     try {
+      if (this.#releasing.get(key)) {
+        await this.releaseHold({ truck_id, hold_id });
+      }
       const response = await this.#gateways.callWithRetries("/v1/holds", request, ({ code }) => {
         hasUnknownOutcome ||= isOutcomeUnknown(code);
         return Math.max(performance.now() - startMs, Date.now() - systemStartMs) < MAX_RETRY_DURATION_MS;
@@ -54,14 +62,13 @@ export class Holds {
         throw cause;
       }
       this.#unsettled.set(key, true);
-      const isReleased =
-        REVERSIBLE_REFUSALS.includes(code) &&
-        (await this.releaseHold({ truck_id, hold_id }).then(
-          () => true,
-          () => false,
-        ));
-      const description = `hold_id "${hold_id}" may hold the truck, so repeat or release it: ${code}: ${message}`;
-      throw isReleased ? cause : new SkylineError("UNKNOWN", description, { cause });
+      if (REVERSIBLE_REFUSALS.includes(code)) {
+        this.#releasing.set(key, true);
+        await Promise.allSettled([this.releaseHold({ truck_id, hold_id })]);
+      }
+      const advice = this.#releasing.get(key) ? "release it and draw a new one" : "repeat or release it";
+      const description = `hold_id "${hold_id}" may hold the truck, so ${advice}: ${code}: ${message}`;
+      throw this.#unsettled.get(key) ? new SkylineError("UNKNOWN", description, { cause }) : cause;
     }
   }
 
@@ -71,7 +78,9 @@ export class Holds {
    */
   async releaseHold({ truck_id, hold_id }) {
     const response = await this.#gateways.callWithRetries("/v1/holds/release", { truck_id, hold_id });
-    this.#unsettled.delete(createKey({ truck_id, hold_id }));
+    const key = createKey({ truck_id, hold_id });
+    this.#unsettled.delete(key);
+    this.#releasing.delete(key);
     return response;
   }
 }

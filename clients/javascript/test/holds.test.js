@@ -57,6 +57,20 @@ test("a refusal of a call that repeats one with an unknown outcome ends the id",
   await assert.rejects(client.holdTruck(hold), { message: /was released/ });
 });
 
+test("a repetition does not begin a hold that a delayed release would end", async (context) => {
+  await client.submitUpdate(createTruck("js-delayed-release", "a"));
+  const hold = { truck_id: "js-delayed-release/a", hold_id: createHoldId() };
+  const codes = ["UNAVAILABLE", "ALREADY_EXISTS", "UNAVAILABLE", "UNAUTHENTICATED", "UNAUTHENTICATED"];
+  const failingFetch = context.mock.method(globalThis, "fetch", async () =>
+    Response.json({ error: { code: codes.shift() } }, { status: 503 }),
+  );
+  await assert.rejects(client.holdTruck(hold), { code: "UNKNOWN" });
+  await assert.rejects(client.holdTruck(hold), { code: "UNKNOWN" });
+  failingFetch.mock.restore();
+
+  await assert.rejects(client.holdTruck(hold), { code: "FAILED_PRECONDITION", message: /was released/ });
+});
+
 test("a proxy's own error code is no refusal", async (context) => {
   await client.submitUpdate(createTruck("js-proxy-code", "a"));
   const failingFetch = context.mock.method(globalThis, "fetch", async () => {

@@ -26,6 +26,8 @@ class Holds:
         self._gateways = gateways
         # The holds that an attempt with an unknown outcome could still begin.
         self._unsettled = ExpiringMap[bool](_UNSETTLED_RETENTION_SECONDS)
+        # Those that this client has begun to release after a refusal. That request could end a later hold of the id.
+        self._releasing = ExpiringMap[bool](_UNSETTLED_RETENTION_SECONDS)
 
     async def hold_truck(self, truck_id: str, hold_id: str, options: Mapping[str, float]) -> HoldResponse:
         """Raises a refusal only if no attempt of this or an earlier call can hold the truck any more."""
@@ -41,6 +43,8 @@ class Holds:
             return max(time.monotonic() - start, time.time() - system_start) < _MAX_RETRY_SECONDS
 
         try:
+            if self._releasing.get(key):
+                await self.release_hold(truck_id, hold_id)
             request: dict[str, object] = {"truck_id": truck_id, "hold_id": hold_id, **options}
             response = await self._gateways.call_with_retries("/v1/holds", request, allow_retry)
         except asyncio.CancelledError:
@@ -51,13 +55,13 @@ class Holds:
                 raise
             self._unsettled.set(key, True)
             if error.code in _REVERSIBLE_REFUSALS:
+                self._releasing.set(key, True)
                 with contextlib.suppress(SkylineError):
                     await self.release_hold(truck_id, hold_id)
             if not self._unsettled.get(key):
                 raise
-            raise SkylineError(
-                "UNKNOWN", f'hold_id "{hold_id}" may hold the truck, so repeat or release it: {error}'
-            ) from error
+            advice = "release it and draw a new one" if self._releasing.get(key) else "repeat or release it"
+            raise SkylineError("UNKNOWN", f'hold_id "{hold_id}" may hold the truck, so {advice}: {error}') from error
         self._unsettled.discard(key)
         return cast(HoldResponse, response)
 
@@ -65,5 +69,7 @@ class Holds:
         response = await self._gateways.call_with_retries(
             "/v1/holds/release", {"truck_id": truck_id, "hold_id": hold_id}
         )
-        self._unsettled.discard((str(truck_id), str(hold_id)))
+        key = (str(truck_id), str(hold_id))
+        self._unsettled.discard(key)
+        self._releasing.discard(key)
         return cast(HoldResponse, response)

@@ -70,6 +70,19 @@ class HoldTest(unittest.IsolatedAsyncioTestCase):
             with self.assertRaisesRegex(SkylineError, "was released"):
                 await self.client.hold_truck("py-repeated-hold/a", hold_id)
 
+    async def test_repetition_does_not_begin_a_hold_that_a_delayed_release_would_end(self) -> None:
+        await self.client.submit_update(create_truck("py-delayed-release", "a"))
+        timeout = SkylineError("DEADLINE_EXCEEDED", "the request is delayed")
+        for hold_id, release_failure in {"unknown": timeout, "cancelled": asyncio.CancelledError()}.items():
+            failures = [timeout, SkylineError("ALREADY_EXISTS", ""), release_failure, timeout]
+            with mock.patch.object(self.client._gateways, "call_with_retries", side_effect=failures):
+                for failure in (timeout, release_failure, timeout):
+                    with self.assertRaises(type(failure)):
+                        await self.client.hold_truck("py-delayed-release/a", hold_id)
+
+            with self.assertRaisesRegex(SkylineError, "^FAILED_PRECONDITION.*was released"):
+                await self.client.hold_truck("py-delayed-release/a", hold_id)
+
     async def test_own_error_code_of_a_proxy_is_no_refusal(self) -> None:
         responses = [
             web.json_response({"truck_id": "a"}),

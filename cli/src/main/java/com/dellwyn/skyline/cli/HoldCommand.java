@@ -76,12 +76,25 @@ final class HoldCommand extends ClientCommand {
         } catch (StatusRuntimeException e) {
             if (givenHoldId != null
                     && REVERSIBLE_REFUSALS.contains(e.getStatus().getCode())) {
-                client.releaseHold(ReleaseRequest.newBuilder()
-                        .setTruckId(truckId)
-                        .setHoldId(givenHoldId)
-                        .build());
+                releaseRefusedId(client, givenHoldId, e);
             }
             throw e;
+        }
+    }
+
+    /** A release that fails could still arrive, and end the hold of a later command with {@code holdId}. */
+    private void releaseRefusedId(SkylineClient client, String holdId, StatusRuntimeException refusal) {
+        try {
+            client.releaseHold(ReleaseRequest.newBuilder()
+                    .setTruckId(truckId)
+                    .setHoldId(holdId)
+                    .build());
+        } catch (StatusRuntimeException e) {
+            throw Status.UNKNOWN
+                    .withDescription("hold_id \"%s\" may hold the truck, so release it and draw a new one: %s"
+                            .formatted(holdId, refusal.getMessage()))
+                    .withCause(e)
+                    .asRuntimeException();
         }
     }
 

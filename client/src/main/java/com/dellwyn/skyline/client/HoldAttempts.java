@@ -8,13 +8,20 @@ import com.google.common.cache.CacheBuilder;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /** The attempts of one call that begins or extends a hold. For one thread. */
 final class HoldAttempts {
+    /** The request of an earlier call that could still arrive. */
+    enum PendingRequest {
+        HOLD,
+        /** It follows a refusal, and would end a later hold of the id. A hold could still arrive too. */
+        RELEASE
+    }
+
     /** Far below the hour for which a truck remembers an ended {@code hold_id}. */
     static final Duration MAX_RETRY_DURATION = Duration.ofMinutes(10);
 
@@ -24,13 +31,13 @@ final class HoldAttempts {
 
     private final HoldRequest request;
     private final ReleaseRequest key;
-    private final Set<ReleaseRequest> unsettledHolds;
+    private final Map<ReleaseRequest, PendingRequest> unsettledHolds;
     private final ElapsedClock clock;
     private final long startMs;
     private boolean hasUnknownOutcome;
 
     /** {@code unsettledHolds} has the holds that an attempt of an earlier call could still begin. */
-    HoldAttempts(HoldRequest request, Set<ReleaseRequest> unsettledHolds, ElapsedClock clock) {
+    HoldAttempts(HoldRequest request, Map<ReleaseRequest, PendingRequest> unsettledHolds, ElapsedClock clock) {
         this.request = request;
         this.unsettledHolds = unsettledHolds;
         key = ReleaseRequest.newBuilder()
@@ -41,12 +48,19 @@ final class HoldAttempts {
         startMs = clock.getTimeMs();
     }
 
-    /** Returns a thread-safe set for all calls of one client. It keeps an id for as long as a release would fence it. */
-    static Set<ReleaseRequest> createUnsettledHolds() {
-        return Collections.newSetFromMap(CacheBuilder.newBuilder()
+    /** Returns a thread-safe map for all calls of one client. It keeps an id for as long as a release would fence it. */
+    static Map<ReleaseRequest, PendingRequest> createUnsettledHolds() {
+        return CacheBuilder.newBuilder()
                 .expireAfterWrite(Duration.ofHours(1))
-                .<ReleaseRequest, Boolean>build()
-                .asMap());
+                .<ReleaseRequest, PendingRequest>build()
+                .asMap();
+    }
+
+    /** Call it before the first attempt, which is then refused if an earlier call has begun to release the id. */
+    void completePendingRelease(Consumer<ReleaseRequest> releaser) {
+        if (unsettledHolds.get(key) == PendingRequest.RELEASE) {
+            releaser.accept(key);
+        }
     }
 
     /** The clock includes a suspension of this machine, after which the cluster may have forgotten the id. */
@@ -71,11 +85,12 @@ final class HoldAttempts {
      * can hold the truck any more, which {@code releaser} ensures where necessary.
      */
     StatusRuntimeException settleFailure(StatusRuntimeException failure, Consumer<ReleaseRequest> releaser) {
-        if (!hasUnknownOutcome && !unsettledHolds.contains(key)) {
+        if (!hasUnknownOutcome && !unsettledHolds.containsKey(key)) {
             return failure;
         }
-        unsettledHolds.add(key);
+        unsettledHolds.merge(key, PendingRequest.HOLD, (earlier, unused) -> earlier);
         if (REVERSIBLE_REFUSALS.contains(failure.getStatus().getCode())) {
+            unsettledHolds.put(key, PendingRequest.RELEASE);
             try {
                 releaser.accept(key);
                 return failure;
@@ -83,9 +98,12 @@ final class HoldAttempts {
                 failure.addSuppressed(e);
             }
         }
+        String advice = unsettledHolds.get(key) == PendingRequest.RELEASE
+                ? "release it and draw a new one"
+                : "repeat or release it";
         return Status.UNKNOWN
-                .withDescription("hold_id \"%s\" may hold the truck, so repeat or release it: %s"
-                        .formatted(request.getHoldId(), failure.getMessage()))
+                .withDescription("hold_id \"%s\" may hold the truck, so %s: %s"
+                        .formatted(request.getHoldId(), advice, failure.getMessage()))
                 .withCause(failure)
                 .asRuntimeException();
     }

@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -71,7 +72,7 @@ public final class SkylineClient implements AutoCloseable {
     private @Nullable UpdateNumbers reservedNumbers;
 
     private final Set<PackedStream> streams = ConcurrentHashMap.newKeySet();
-    private final Set<ReleaseRequest> unsettledHolds = HoldAttempts.createUnsettledHolds();
+    private final Map<ReleaseRequest, HoldAttempts.PendingRequest> unsettledHolds = HoldAttempts.createUnsettledHolds();
 
     /** Creates a client with default options. Connections are opened on first use. */
     public SkylineClient(String... urls) {
@@ -160,6 +161,7 @@ public final class SkylineClient implements AutoCloseable {
         var attempts = new HoldAttempts(
                 request, unsettledHolds, new ElapsedClock(System::nanoTime, System::currentTimeMillis));
         try {
+            attempts.completePendingRelease(this::releaseHold);
             return callWithRetries(attempts::sendAttempt, attempts::mayRetry, 0);
         } catch (StatusRuntimeException e) {
             throw attempts.settleFailure(e, this::releaseHold);

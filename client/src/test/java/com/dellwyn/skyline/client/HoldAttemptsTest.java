@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.api.HoldRequest;
 import com.dellwyn.skyline.api.HoldResponse;
@@ -10,6 +11,8 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -69,6 +72,32 @@ final class HoldAttemptsTest {
 
         assertThat(code).isEqualTo(expectedCode);
         assertThat(releaseCount).hasValue(expectedReleaseCount);
+    }
+
+    @Test
+    void repetitionDoesNotBeginAHoldThatADelayedReleaseWouldEnd() {
+        Queue<Status.Code> holdCodes =
+                new ConcurrentLinkedQueue<>(List.of(Status.Code.UNAVAILABLE, Status.Code.ALREADY_EXISTS));
+        Queue<Status.Code> releaseCodes = new ConcurrentLinkedQueue<>(List.of(
+                Status.Code.UNAVAILABLE, Status.Code.UNAUTHENTICATED, Status.Code.UNAUTHENTICATED, Status.Code.OK));
+        try (var gateway = new FakeGateway() {
+                    @Override
+                    public void holdTruck(HoldRequest request, StreamObserver<HoldResponse> observer) {
+                        Status.Code code = releaseCodes.isEmpty() ? Status.Code.FAILED_PRECONDITION : Status.Code.OK;
+                        sendStatus(holdCodes.isEmpty() ? code : holdCodes.remove(), observer);
+                    }
+
+                    @Override
+                    public void releaseHold(ReleaseRequest request, StreamObserver<HoldResponse> observer) {
+                        sendStatus(releaseCodes.remove(), observer);
+                    }
+                };
+                var client = new SkylineClient(
+                        new ClientOptions(List.of(gateway.getUrl())).setAttemptTimeout(Duration.ofMinutes(1)))) {
+            for (String code : List.of("UNKNOWN", "UNKNOWN", "FAILED_PRECONDITION")) {
+                assertThatThrownBy(() -> client.holdTruck(REQUEST)).hasMessageStartingWith(code);
+            }
+        }
     }
 
     @Test
