@@ -67,7 +67,10 @@ final class FilterOptions {
         List<String> names = new ArrayList<>(values == null ? List.of() : values);
         if (file != null) {
             try {
-                names.addAll(Files.readAllLines(file));
+                for (String line : Files.readAllLines(file)) {
+                    NameText.checkIsOneCell(file, line);
+                    names.add(line);
+                }
             } catch (IOException e) {
                 throw new IllegalArgumentException("cannot read the carriers in %s as UTF-8: %s".formatted(file, e), e);
             }

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 final class FilterOptionsTest {
@@ -27,6 +29,12 @@ final class FilterOptionsTest {
     @Test
     void refusesAFloatingPointCarrierInAFile() {
         assertThatThrownBy(() -> readFile("123456.0\n")).hasMessageContaining("carrier_id is \"123456.0\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"007,", "007;fraud", "007\tfraud", "\"Acme, Inc.\",\"fraud\""})
+    void refusesALineOfSeveralCells(String line) {
+        assertThatThrownBy(() -> readFile(line + "\n")).hasMessageContainingAll(line, "expected one id per line");
     }
 
     private List<String> readFile(String text) throws IOException {

@@ -1,8 +1,26 @@
 package com.dellwyn.skyline.cli.transfer;
 
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+
 /** Reads a carrier id or a tag that may have been copied from a cell of a CSV file. */
 public final class NameText {
+    private static final Pattern QUOTED_CELL = Pattern.compile("\"(?:[^\"]++|\"\")*+\"");
+
+    /** In a name such as {@code Bolt, LLC}, a space follows the separator. */
+    private static final Pattern CELL_SEPARATOR = Pattern.compile("[,;](?! )|\t");
+
     private NameText() {}
+
+    /** Throws if {@code line} of {@code file} may be a row of several cells, which as one id would match no carrier. */
+    public static void checkIsOneCell(Path file, String line) {
+        String text = SpreadsheetText.trimCell(line);
+        if (!QUOTED_CELL.matcher(text).matches() && CELL_SEPARATOR.matcher(text).find()) {
+            throw new IllegalArgumentException(
+                    "%s has the line %s; expected one id per line: delete the other cells, or put double quotes around the id"
+                            .formatted(file, BadValueException.quoteValue(text)));
+        }
+    }
 
     /** Undoes the quotes and the leading apostrophe of an export. Throws if another program has replaced the name. */
     public static String parseCarrierId(String text) {

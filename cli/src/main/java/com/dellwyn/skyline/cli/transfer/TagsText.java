@@ -22,6 +22,10 @@ final class TagsText {
     private static final CharMatcher SEPARATORS = CharMatcher.anyOf(",;|");
     private static final Pattern POSTGRES_ELEMENT =
             Pattern.compile("\\G(?:^\\{|,) *+(?:\"([^\"\\\\]++)\"|([^,;|\"{}\\\\]++))");
+
+    /** The start of a set or a tuple as Python prints it. Its quotes and brackets would become parts of the names. */
+    private static final Pattern PYTHON_COLLECTION = Pattern.compile("[({]'|(set)?\\(\\)");
+
     private static final ObjectReader ARRAY_READER =
             new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
@@ -37,6 +41,9 @@ final class TagsText {
     }
 
     static NameList parseCell(String cell) throws BadValueException {
+        if (PYTHON_COLLECTION.matcher(cell).lookingAt()) {
+            throw createError(cell);
+        }
         if (cell.startsWith("{")) {
             return parsePostgresArray(cell);
         }
@@ -67,6 +74,7 @@ final class TagsText {
         return SEPARATORS.matchesNoneOf(tag)
                 && !tag.startsWith("[")
                 && !tag.startsWith("{")
+                && !PYTHON_COLLECTION.matcher(tag).lookingAt()
                 && CharMatcher.whitespace().trimFrom(tag).equals(tag);
     }
 

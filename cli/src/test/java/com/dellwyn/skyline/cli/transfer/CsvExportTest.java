@@ -65,6 +65,7 @@ final class CsvExportTest {
                 "[a]",
                 "=1+1 007",
                 "{a}",
+                "('a')",
                 "NULL",
                 "#N/A",
                 "17.0",
@@ -77,6 +78,15 @@ final class CsvExportTest {
                 .build();
 
         assertThat(parseText(exportTruck(truck)).updates()).containsExactly(truck);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'a', 'b'}", "('a', 'b')", "set()", "()"})
+    void pythonCollectionOfTagsIsRefused(String cell) throws IOException {
+        assertThat(parseText("id,tags\nT,\"" + cell + "\"\n").errors())
+                .singleElement()
+                .asString()
+                .contains(cell, "JSON array");
     }
 
     @Test
