@@ -40,7 +40,7 @@ public final class HeapLedger {
     /** A pool keeps this part of its limit in a full heap, so that ordinary requests pass. */
     private static final int MIN_POOL_LIMIT_DIVISOR = 8;
 
-    private static final long FIXED_BASE_BYTES = 44 << 20;
+    private static final long FIXED_BASE_BYTES = 32 << 20;
     private static final int HEAP_BYTES_PER_BASE_BYTE = 64;
 
     /** A quarter of the largest message between nodes. */
@@ -75,7 +75,7 @@ public final class HeapLedger {
         engines = new EngineMemory(probe);
     }
 
-    /** Returns what an idle node needs, with an allowance for its caches and for the requests in progress. */
+    /** Returns what an idle node needs, with an allowance for its caches. */
     public static long computeBaseBytes(long heapBytes) {
         return FIXED_BASE_BYTES + heapBytes / HEAP_BYTES_PER_BASE_BYTE;
     }

@@ -25,7 +25,7 @@ public final class JvmHeapProbe implements HeapProbe {
     /** A structure has about this many arrays that grow with it. G1 gives each of half a region or more whole regions. */
     private static final int LARGE_ARRAY_COUNT = 10;
 
-    private static final double MAX_PADDING_SHARE = 0.2;
+    private static final double MAX_PADDING_SHARE = 0.125;
 
     /** Is 0 for the other collectors. */
     private final long regionBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)

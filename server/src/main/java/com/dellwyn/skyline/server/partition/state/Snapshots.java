@@ -28,7 +28,8 @@ public final class Snapshots {
 
     /** Returns the heap that the snapshot of a state of {@code rowBytes} takes while it is encoded. */
     public static long estimateEncodingBytes(long rowBytes) {
-        return Math.max(rowBytes, 2 * Math.min(rowBytes, MAX_COPIED_BYTES));
+        // A copy omits the table of ids.
+        return Math.max(rowBytes, Math.min(rowBytes, MAX_COPIED_BYTES) * 3 / 2);
     }
 
     /** Captures the rows. The supplier encodes them later, on any thread, and may be called once. */
