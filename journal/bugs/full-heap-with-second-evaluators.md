@@ -1,17 +1,27 @@
-# A cluster with full heaps exits with OutOfMemoryError
+# A cluster with full heaps exited with OutOfMemoryError
 
-**Open.** [The independent check](../independent-check-of-the-final-code.md) found it with the case of an earlier bug, too late for a verified fix.
+K26. [The independent check](../independent-check-of-the-final-code.md) of 0.7.0, a model, found it with the case of an earlier bug.
 
 **Symptom.** Three nodes of 384 MB take about 290,000 trucks until they refuse more. Then 55,000 trucks get more fixes, and all nodes are killed and started again.
-Nodes exit with `OutOfMemoryError` within 10 s. Each time, they started with three times the heap.
+Nodes exited with `OutOfMemoryError` in 5 of 7 runs, at the restart or during the updates. They started with three times the heap.
 
-| build | runs | result |
-| --- | --- | --- |
-| 2d715ef0 | 2 | One passed, and one failed at the restart. |
-| 804b33e3 | 2 | One passed. In the other a node exited during the updates, and the restart succeeded. |
-| 078991d7 | 3 | All failed at the restart, one of them with the engine of 804b33e3. |
+**Two guesses were wrong.** The segmented stores are not the cause, since older builds fail too. Nor are the second evaluators, after which this file is named: a heap dump of 0.7.0 at the exit has no loaded zone.
 
-**The first guess was wrong:** the segmented stores and the changes after 804b33e3 are not its cause, since older builds fail too. They may have made it more frequent.
+| in the dump | MB |
+| --- | --- |
+| Rows | 79 |
+| Stores of the engines | 92 |
+| Copies of the trucks, from which engines were filling their stores | 54 |
+| Pruners | about 60 |
+| The copy for one snapshot | 9 |
+| Unused ends of G1's regions behind large arrays, not part of the sum | 43 |
 
-**Likely cause, not confirmed.** In the one log that was read, five zones had two evaluators each, with 66,000 candidates apiece. After the restart, they loaded while the partitions were still building their engines,
-so the memory ledger may admit evaluators into space that the partitions are about to take. To test that, repeat the case with `policy.zone_replicas` 1.
+**Cause.** A zone is admitted for 4 MB, but its subscription starts an engine for every local replica. These were built concurrently, without a reservation, and were counted only after their first tick.
+An engine's account also closed while its last tick still ran. The padding of regions was counted only for stores.
+
+**Fix.** A replica without an engine counts with twice its rows, so such a zone is not admitted. An engine reserves 3.5 times its rows before it reads them, waits while that does not fit, and keeps its account until its last tick has ended.
+The ledger estimates the padding. See [the design](../one-ledger.md).
+
+**Cost.** A follower that streams to no zone leaves twice its rows unused. In a nearly full heap, engines are built one after another.
+
+**Tests.** `EngineAccountTest.enginesAreBuiltOnlyAsFarAsTheirPeaksFit` and `zonesLeaveMemoryForTheEnginesThatTheyWouldStart`, and `ZoneAdmissionTest.queryIsRefusedIfTheEngineOnAnotherNodeDoesNotFit`.
