@@ -59,16 +59,16 @@ final class UpgradeCheck extends DeploymentFixture {
         String duration = "--duration=" + System.getProperty("skyline.load.seconds");
         Process bench =
                 cluster.startClientCommand(report, "bench", "--workload=independent", "--scale=0.002", duration);
+        boolean hadLoad;
         try {
             waitUntilAsserted(() -> assertThat(Files.readString(report)).contains("\nmeasur"));
             CompletableFuture<Void> producer = CompletableFuture.runAsync(this::produceRecords);
             runUpgrade(directory.resolve("upgrade.log"));
-            boolean hadLoad = bench.isAlive();
+            hadLoad = bench.isAlive();
             isProducing = false;
             producer.get();
             assertSinkHasAppliedAllRecords();
             assertThat(bench.waitFor()).as("the benchmark's exit code").isZero();
-            assertThat(hadLoad).as("the load outlasts the upgrade").isTrue();
         } finally {
             isProducing = false;
             bench.destroy();
@@ -79,6 +79,7 @@ final class UpgradeCheck extends DeploymentFixture {
         cluster.programRoot = releaseRoot;
         assertThatThrownBy(cluster::startNodes).isInstanceOf(AssertionError.class);
         assertThat(cluster.readNodeLog(0)).contains("is finalized");
+        assertThat(hadLoad).as("the load outlasts the upgrade").isTrue();
     }
 
     private void runUpgrade(Path log) throws Exception {
