@@ -58,6 +58,31 @@ class SourcePositionsTest {
         });
     }
 
+    /** A restore or a recovery loses some records, the sink continues after them, and the operator then rewinds it. */
+    @Test
+    void rewindAppliesTheLostRecordsThatLaterOnesHaveOvertaken() {
+        Fuzz.runSeeds(1_000, random -> {
+            partition = new SimulatedPartition(0);
+            SimulatedPartition reference = new SimulatedPartition(0);
+            List<Update.Builder> records = new ArrayList<>();
+            int lostStartIndex = random.nextInt(6);
+            int lostEndIndex = lostStartIndex + random.nextInt(1, 4);
+            for (int position = 0; position < 10; position++) {
+                Update.Builder update = createRandomUpdate(random, position);
+                applyUpdate(reference, update.clone().setObservedAtMs(TIME_MS + position));
+                records.add(createRecord(update, 1, position, random.nextInt(3) - HOUR_MS * random.nextInt(2)));
+                if (position < lostStartIndex || position >= lostEndIndex) {
+                    applyUpdate(partition, records.getLast());
+                }
+            }
+
+            records.subList(random.nextInt(lostStartIndex + 1), records.size())
+                    .forEach(record -> applyUpdate(partition, record));
+
+            assertThat(findTruck(partition)).isEqualTo(findTruck(reference));
+        });
+    }
+
     @Test
     void lateRecordKeepsItsTimestampAgainstOtherSources() {
         applyUpdate(partition, createRecord(createTruck(ID, 0), 1, 0, -2 * HOUR_MS));
@@ -149,6 +174,9 @@ class SourcePositionsTest {
         applyUpdate(partition, createRecord(createTruck(ID, 0), 1, 1_000_000_000, 1));
 
         assertThat(getRow(partition)).hasSize(plainByteCount + 23);
+
+        applyUpdate(partition, createRecord(createPrice(ID, 5), 1, 1_001_000_000, 2));
+        assertThat(getRow(partition)).hasSize(plainByteCount + 40);
     }
 
     /** Passes the row through a snapshot, a handoff or a backup. */

@@ -23,7 +23,7 @@ public final class RowExtensions {
     public static final int MAX_SUBJECT_BYTES = 320;
 
     /** Above the size of every valid extension. */
-    static final int MAX_BYTE_COUNT = 640;
+    static final int MAX_BYTE_COUNT = 768;
 
     private static final int LABEL_TIMES_FLAG = 1;
     private static final int POSITIONS_FLAG = 2;

@@ -12,10 +12,10 @@ import java.util.List;
 
 /**
  * Orders the updates of a log, such as a Kafka partition, by their positions in it. For each such <i>source</i>, a row stores the
- * last position, and which of its times that source has written.
+ * last position, and which of its times that source has written at which positions.
  *
- * <p>An update with a higher position gets times just above those. Every other update keeps its own time, so a repeated one
- * changes nothing. If one with a lower position does change the row, its log has started again, and its position is stored.
+ * <p>An update gets times just above those of lower positions. Against the others it keeps its own time, so a repeated one changes
+ * nothing. If one below the last position does change the row, its log has started again, and its position becomes the last.
  *
  * <p>A gateway forwards a position only in cluster version 8, so the rules need not check the entry's format.
  */
@@ -38,14 +38,17 @@ public final class SourcePositions {
             return update;
         }
         StoredPosition stored = findPosition(RowExtensions.listPositions(row), update.getSourcePosition());
-        if (stored.getTimeMask() == 0 || update.getSourcePosition().getPosition() <= stored.getPosition()) {
+        if (stored.getTimeMask() == 0) {
             return update;
         }
         long[] rowTimesMs = Rows.getAllTimesMs(row);
         long[] sourceTimesMs = new long[TIME_COUNT];
         long newestMs = NEVER_MS;
         for (int index = 0; index < TIME_COUNT; index++) {
-            sourceTimesMs[index] = (stored.getTimeMask() & 1 << index) == 0 ? NEVER_MS : getTimeMs(rowTimesMs, index);
+            boolean isEarlier = (stored.getTimeMask() & 1 << index) != 0
+                    && getWritePosition(stored, index)
+                            < update.getSourcePosition().getPosition();
+            sourceTimesMs[index] = isEarlier ? getTimeMs(rowTimesMs, index) : NEVER_MS;
             newestMs = Math.max(newestMs, sourceTimesMs[index]);
         }
         if (update.getTimeMs() > newestMs) {
@@ -80,7 +83,7 @@ public final class SourcePositions {
         List<StoredPosition> nextPositions = new ArrayList<>();
         if (update.hasSourcePosition()) {
             long[] updateTimesMs = UpdateRules.getAllTimesMs(update);
-            int timeMask = (stored.getTimeMask() & unchangedMask) | findEqualTimes(timesMs, updateTimesMs);
+            int writtenMask = findEqualTimes(timesMs, updateTimesMs);
             long risingTimeMs = stored.getRisingTimeMs();
             if (position.getOrderedByPosition()) {
                 // The sink of 0.7.0 stored the record at this time, and its successor delivers the record again.
@@ -88,12 +91,14 @@ public final class SourcePositions {
                 for (int index = 0; index < updateTimesMs.length; index++) {
                     updateTimesMs[index] = updateTimesMs[index] == NEVER_MS ? NEVER_MS : risingTimeMs;
                 }
-                timeMask |= findEqualTimes(timesMs, updateTimesMs);
+                writtenMask |= findEqualTimes(timesMs, updateTimesMs);
             }
+            int keptMask = stored.getTimeMask() & unchangedMask & ~writtenMask;
             nextPositions.add(StoredPosition.newBuilder()
                     .setSource(position.getSource())
                     .setPosition(position.getPosition())
-                    .setTimeMask(timeMask)
+                    .setTimeMask(keptMask | writtenMask)
+                    .addAllPositionDistances(computeDistances(stored, keptMask, position.getPosition()))
                     .setRisingTimeMs(risingTimeMs)
                     .build());
         }
@@ -116,7 +121,28 @@ public final class SourcePositions {
             Formats.checkRange("source_positions.position", position.getPosition(), 0, Long.MAX_VALUE);
             Formats.checkRange("source_positions.time_mask", position.getTimeMask(), 0, (1 << TIME_COUNT) - 1);
             Formats.checkRange("source_positions.rising_time_ms", position.getRisingTimeMs(), 0, Rows.MAX_TIME_MS);
+            Formats.checkRange(
+                    "source_positions.position_distances count", position.getPositionDistancesCount(), 0, TIME_COUNT);
+            for (int distance : position.getPositionDistancesList()) {
+                Formats.checkRange("source_positions.position_distances", distance, 0, position.getPosition());
+            }
         }
+    }
+
+    /** Returns the position at which the source has written the time with {@code index}. */
+    private static long getWritePosition(StoredPosition stored, int index) {
+        return stored.getPosition()
+                - (index < stored.getPositionDistancesCount() ? stored.getPositionDistances(index) : 0);
+    }
+
+    /** A time from above {@code position} counts as written there, so that a log that has started again supersedes it. */
+    private static List<Integer> computeDistances(StoredPosition stored, int keptMask, long position) {
+        List<Integer> distances = new ArrayList<>();
+        for (int index = 0; keptMask >> index != 0; index++) {
+            long distance = (keptMask & 1 << index) == 0 ? 0 : position - getWritePosition(stored, index);
+            distances.add(Math.clamp(distance, 0, Integer.MAX_VALUE));
+        }
+        return distances;
     }
 
     private static StoredPosition findPosition(List<StoredPosition> positions, SourcePosition position) {
