@@ -202,7 +202,8 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
                 stream.remoteId = batch.getStreamId();
                 stream.id = new StreamId(sealed.getPartition(), stream.id.number() + 1, subscription);
             }
-            if (sealed.getEngineId() == stream.engineId) {
+            // A refusal has the engine id 0 if the successor of the stream's engine could not start.
+            if (sealed.getEngineId() == stream.engineId || (sealed.getEngineId() == 0 && batch.getOmittedBytes() > 0)) {
                 StreamId id = stream.id;
                 deliveries.add(() -> deliverBatch(stream.zone, id, sealed, batch));
             }

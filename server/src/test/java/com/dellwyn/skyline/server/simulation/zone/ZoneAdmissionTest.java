@@ -217,6 +217,17 @@ final class ZoneAdmissionTest {
     }
 
     @Test
+    void liveZoneFailsIfItsEngineCannotRestart() {
+        simulation.expectError("has no room for");
+        node.engineLedger.setRowBytes(Map.of(0, HEAP_BYTES));
+        node.candidates.onReplicaReady(0, _ -> fail("the engine has read the rows"));
+
+        simulation.runFor(Duration.ofSeconds(25));
+
+        assertThat(recorder.isClosed).isTrue();
+    }
+
+    @Test
     void engineRestartsFromTheRowsInsteadOfQueueingWithoutLimit() {
         byte[][] records = {createRecord(0, new SplittableRandom(1))};
         AtomicInteger startCount = new AtomicInteger();
