@@ -14,3 +14,6 @@ Waiting entries are counted, and past 10% of the heap the engine with the longes
 **Cost.** The zone of a refused stream fails, so the gateways reopen their other queries at that coordinator. In the tester's case 25 queries are refused. The other 35 are stale while the repricing saturates 4 cores, because no writer is slowed for filters.
 
 **Tests.** `ZoneAccountTest.shortQueuesOfManyZonesCannotExhaustTheHeap`, `SourceMemoryTest.streamWhoseBatchDoesNotFitIsRefusedInsteadOfSealed` and `ZoneAdmissionTest.engineRestartsFromTheRowsInsteadOfQueueingWithoutLimit`.
+
+**It showed again.** After the ledger's base was [lowered by about 19 MB](../one-ledger.md#cost), one node exited in the tester's case, on cores that two other loads shared. That run has no heap dump, so the cause is not confirmed.
+Either the margin above the limit of 95% is too small, or something large is still uncounted, such as batches before their charge. 20 MB of transient bytes restore the earlier margin, without lowering the limit for loading zones.

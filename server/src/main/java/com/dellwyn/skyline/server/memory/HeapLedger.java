@@ -40,6 +40,9 @@ public final class HeapLedger {
     /** A pool keeps this part of its limit in a full heap, so that ordinary requests pass. */
     private static final int MIN_POOL_LIMIT_DIVISOR = 8;
 
+    /** The transient bytes of a node that nothing charges: messages between their arrival and their charge, and Raft's queues. */
+    public static final long MESSAGE_ALLOWANCE_BYTES = 20 << 20;
+
     private static final long FIXED_BASE_BYTES = 32 << 20;
     private static final int HEAP_BYTES_PER_BASE_BYTE = 64;
 
