@@ -23,7 +23,7 @@ An added Kafka partition is another source, so timestamps order a truck's record
 
 **The change of the plugin.** The old sink stored records up to some milliseconds after their timestamps, so the new one's next record could lose to them. The old sink committed only at the start of such a run.
 The row therefore repeats its arithmetic in `rising_time_ms`, and counts a value with exactly that time as the source's. This costs 7 bytes, and can go with version 7.
-It does not cover the old sink's 1% for records over 2 s late: if the plugin changes between two such records of a truck that are closer than that gain, the second can lose. That was reasoned, not run.
+It does not cover the old sink's 1% for records over 2 s late: if the plugin changes between two such records of a truck that are closer than that gain, the second can lose. A tester [has shown that](bugs/plugin-change-drops-late-record.md).
 
 **Cost.** A truck that the sink writes takes 23 more bytes, at an offset of 10^9: 135 instead of 112 with one fix. Other trucks take none.
 
@@ -33,6 +33,14 @@ It does not cover the old sink's 1% for records over 2 s late: if the plugin cha
 | --- | --- |
 | 49ccd0d3 | sink: 25,954 records/s for 92.2 s, on 0.6 cores of the worker |
 | with positions | not finished |
+| with positions, beside a full test run | sink: 15,651 records/s for 153.8 s, on 0.3 cores of the worker. The benchmark's timeout is 180 s. |
+
+A tester then ran both releases alternately, with one cold node and worker and 200,000 records for 50,000 trucks, on 4 vCPUs that other tests shared. The difference is within the noise.
+
+| build | records/s | worker's CPU s | node's CPU s |
+| --- | --- | --- | --- |
+| 49ccd0d3 | 16,706, 10,265, 17,583 | 14.3, 14.6, 13.8 | 24.5, 27.4, 20.7 |
+| with [a position per time](bugs/sink-rewind-skips-lost-records.md) | 14,217, 14,840, 13,610 | 13.1, 11.9, 13.3 | 23.6, 24.6, 26.8 |
 
 **The upgrade.** `bench/upgrade/run` moves 49ccd0d3 to this build, back and forward under the benchmark's load, with holds, tags and both sinks.
 

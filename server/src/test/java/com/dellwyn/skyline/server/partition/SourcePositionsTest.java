@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourcePositionsTest {
     private static final String ID = "T";
@@ -164,6 +165,17 @@ class SourcePositionsTest {
             records.forEach(record -> applyUpdate(partition, record));
             assertThat(findTruck(partition)).isEqualTo(findTruck(reference));
         });
+    }
+
+    /** That sink added 1% of a record's lateness beyond 2 s to its time. */
+    @Test
+    @ExpectedToFail(value = "a row of 0.7.0 does not say who wrote a time", withExceptions = AssertionError.class)
+    void lateRecordThatTheSinkOfTheLastReleaseAppliedIsSupersededByTheNextOne() {
+        applyUpdate(partition, createTruck(ID, 0).setObservedAtMs(TIME_MS - HOUR_MS + (HOUR_MS - 2_000) / 100));
+
+        applyUpdate(partition, createRecord(createPrice(ID, 5), 1, 1, -HOUR_MS + 1_000));
+
+        assertThat(findTruck(partition).getPricePerMile()).isEqualTo(5);
     }
 
     @Test
