@@ -14,4 +14,6 @@ Restored ids keep only the rest of their hour. With the full time, a restore int
 
 **Cost.** Each capture copies its partition's ended ids, at most 300,000, and a backup has about 55 bytes for each. The command `backup` of 0.7.0 refuses such rows once the upgrade is finalized.
 
-**Limit.** A release for a truck that has no row is not in a backup.
+A second tester, a model, found that the first fix dropped the ended ids of a truck that lacked no field (R2). They are now stored in any case.
+
+**Limits.** A release for a truck that has no row is not in a backup. A release that was recorded only as an overflow, at 2,000 ids or with a full heap, names no id, so `--only-missing` revives that hold (R3). Leaving out every hold of such a truck would instead let a confirmed booking be made twice.

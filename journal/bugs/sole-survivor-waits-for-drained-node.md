@@ -8,6 +8,8 @@ Found by an independent tester of 0.7.0, a model.
 
 **What failed.** The first fix left out every drained member. `FoundingTest.machineImageOfTheOnlyHostWaitsForLaterMembers` showed that the image of a sole host then served alone.
 
+A second tester, a model, showed that a second recovery forgot the loss (R1). It now carries the drained lost members over.
+
 **Cost.** A copy of the survivor's disk from that interval equals its own disk, so it serves alone too, unless `seeds` names a replacement. The failure model excludes an old copy of an only replica.
 
 **Test.** `RecoverCommandTest.soleSurvivorResumesAfterTheLostNodesAreDrained`.

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code skyline recover} is interrupted, repeated, run concurrently, and run where it must change nothing. */
 final class RecoverCommandTest {
@@ -185,13 +187,20 @@ final class RecoverCommandTest {
         });
     }
 
-    @Test
-    void soleSurvivorResumesAfterTheLostNodesAreDrained() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soleSurvivorResumesAfterTheLostNodesAreDrained(boolean recoversAgain) {
         OperatedCluster.runSeeds(3, operator -> {
             List<Update> fleet = storeFleetAndLoseMajority(operator);
             operator.recoverNodes(List.of(1));
             LOST_IDS.forEach(id -> operator.drainNode(id, 1));
             operator.runFor(10);
+            if (recoversAgain) {
+                operator.killNodes(List.of(1));
+                operator.startNodes(List.of(1));
+                operator.recoverNodes(List.of(1));
+                operator.runFor(2);
+            }
 
             operator.killNodes(List.of(1));
             operator.setSeeds(List.of(1));

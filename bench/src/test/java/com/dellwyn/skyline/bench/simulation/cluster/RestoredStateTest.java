@@ -111,8 +111,8 @@ final class RestoredStateTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"30, FAILED_PRECONDITION", "90, OK"})
-    void endedHoldIdIsRefusedForTheRestOfItsHour(int delayMinutes, Status.Code expectedCode) {
+    @CsvSource({"30, false, FAILED_PRECONDITION", "90, false, OK", "30, true, FAILED_PRECONDITION"})
+    void endedHoldIdIsRefusedForTheRestOfItsHour(int delayMinutes, boolean hasTruck, Status.Code expectedCode) {
         BackupPage backup = recordBackup(source -> {
             source.requireApplied(createTruck("T"));
             holdTruck(source);
@@ -121,7 +121,12 @@ final class RestoredStateTest {
         SeedRunner.runSeed(2, simulation -> {
             var target = new ScriptedCluster(simulation, policy -> policy.setPositionTtlSeconds(10_000));
             target.shiftClocks(Duration.ofMinutes(delayMinutes));
-            target.restoreBackup(backup);
+            if (hasTruck) {
+                target.requireApplied(createTruck("T"));
+                target.restoreMissing(backup);
+            } else {
+                target.restoreBackup(backup);
+            }
 
             HoldRequest hold =
                     HoldRequest.newBuilder().setTruckId("T").setHoldId("H").build();

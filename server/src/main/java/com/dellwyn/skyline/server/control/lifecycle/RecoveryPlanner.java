@@ -30,7 +30,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -116,7 +115,7 @@ public final class RecoveryPlanner {
         long version = views.stream().mapToLong(StateView::getVersion).max().orElseThrow() + VERSION_GAP;
         RecoveryPlan.Builder plan = RecoveryPlan.newBuilder();
         List<GroupPlacement> placements = new ArrayList<>();
-        SortedSet<Integer> lostIds = new TreeSet<>();
+        Set<Integer> lostIds = new TreeSet<>();
         for (int groupId = ReplicaHost.CONTROL_GROUP_ID;
                 groupId < getNewestView().getPartitionsCount();
                 groupId++) {
@@ -143,6 +142,12 @@ public final class RecoveryPlanner {
             }
             placements.add(next.build());
         }
+        // A drained member hosts nothing, but a sole voter must still know that it was lost.
+        getNewestView().getMembersList().stream()
+                .filter(Member::getDraining)
+                .map(Member::getNodeId)
+                .filter(getNewestView().getGeneration().getLostNodeIdsList()::contains)
+                .forEach(lostIds::add);
         lostIds.removeAll(statuses.keySet());
         return plan.setState(Lineage.recordLeadership(
                         PartitionGrowthPlanner.revealPartitions(getNewestView()).toBuilder()
@@ -190,7 +195,12 @@ public final class RecoveryPlanner {
         boolean mayHavePromotedLearner = voterIds.size() == KnownVoters.PAIR_SIZE
                 && !intactIds.containsAll(voterIds)
                 && !intactIds.containsAll(best.get().getLearnerNodeIdsList());
-        return mayHavePromotedLearner || !hasHalf(intactIds, best.get().getCommittedVoterNodeIdsList())
+        List<Integer> committedIds = best.get().getCommittedVoterNodeIdsList();
+        // Two of the four voters of a move are a majority once they have removed a third.
+        boolean mayHaveRemovedSurvivor = Stream.of(voterIds, committedIds)
+                .anyMatch(ids -> ids.size() > MAX_VOTER_COUNT
+                        && 2 * ids.stream().filter(intactIds::contains).count() == ids.size());
+        return mayHavePromotedLearner || mayHaveRemovedSurvivor || !hasHalf(intactIds, committedIds)
                 ? "their voters were changing, so the lost nodes may have acknowledged updates that the surviving replica lacks"
                 : "nothing is lost, unless a disk is an old copy";
     }

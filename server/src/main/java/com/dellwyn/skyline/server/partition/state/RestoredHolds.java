@@ -31,14 +31,7 @@ final class RestoredHolds {
     /** Returns {@code row} with its hold. One that has expired since the backup ends with the next entry, which records its id. */
     static byte[] restoreHolds(byte[] row, RestoredRow restored, Command command, PartitionState state) {
         long elapsedMs = computeMinElapsedMs(restored, command);
-        if (restored.hasEndedHolds() && state.getFormatVersion() >= VersionRange.VERSION_8) {
-            state.getHolds()
-                    .restoreEndedIds(
-                            restored.getEndedHolds().toBuilder()
-                                    .setTruckId(Rows.getId(row))
-                                    .build(),
-                            elapsedMs);
-        }
+        restoreEndedIds(row, restored, command, state);
         if (!lacksHold(row, restored, state)) {
             return row;
         }
@@ -51,6 +44,17 @@ final class RestoredHolds {
         byte[] heldRow = RowExtensions.replaceHold(row, stored.build());
         state.getHolds().addDeadline(heldRow);
         return heldRow;
+    }
+
+    static void restoreEndedIds(byte[] row, RestoredRow restored, Command command, PartitionState state) {
+        if (restored.hasEndedHolds() && state.getFormatVersion() >= VersionRange.VERSION_8) {
+            state.getHolds()
+                    .restoreEndedIds(
+                            restored.getEndedHolds().toBuilder()
+                                    .setTruckId(Rows.getId(row))
+                                    .build(),
+                            computeMinElapsedMs(restored, command));
+        }
     }
 
     /** Returns a lower bound of the time since the backup. */

@@ -42,6 +42,10 @@ final class RestoredRows {
         RestoredRow restored = update.getRestored();
         boolean onlyMissing = restored.getRestoreId().isEmpty()
                 || RestoreGate.isResumed(state.getRestoreGate().getState());
+        if (!isFirstRow && onlyMissing) {
+            // The row may stay as it is.
+            RestoredHolds.restoreEndedIds(row, restored, command, state);
+        }
         if (!isFirstRow && !(onlyMissing && takesMissingFields(row, update, state))) {
             return row;
         }

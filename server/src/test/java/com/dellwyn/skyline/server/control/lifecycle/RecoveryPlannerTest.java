@@ -37,6 +37,8 @@ final class RecoveryPlannerTest {
         "2, 23, 23, 1, false",
         "12, 23, 23, 1, true",
         "23, 23, 23, 1, true",
+        "12, 1234, 1234, '', false",
+        "123, 1234, 1234, '', true",
         "2, 23, 123, '', false"
     })
     void claimsNoLossOnlyIfTheLostNodesCouldCommitNothingAlone(
