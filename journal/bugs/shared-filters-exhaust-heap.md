@@ -15,5 +15,6 @@ Waiting entries are counted, and past 10% of the heap the engine with the longes
 
 **Tests.** `ZoneAccountTest.shortQueuesOfManyZonesCannotExhaustTheHeap`, `SourceMemoryTest.streamWhoseBatchDoesNotFitIsRefusedInsteadOfSealed` and `ZoneAdmissionTest.engineRestartsFromTheRowsInsteadOfQueueingWithoutLimit`.
 
-**It showed again.** After the ledger's base was [lowered by about 19 MB](../one-ledger.md#cost), one node exited in the tester's case, on cores that two other loads shared. That run has no heap dump, so the cause is not confirmed.
-Either the margin above the limit of 95% is too small, or something large is still uncounted, such as batches before their charge. 20 MB of transient bytes restore the earlier margin, without lowering the limit for loading zones.
+**It showed again,** in 2 of 2 runs on cores that other loads shared, after the ledger's base was [lowered by about 19 MB](../one-ledger.md#cost). A heap dump had 468 MB of objects, about what the limit of 95% allows,
+of which 12 MB were batches before their charge. Another 32 MB were the padding of regions, which the ledger estimated only for rows and engines.
+The transient bytes now include the padding of the zones, and at least 20 MB. That lowers the highest limits, and not the one for loading zones. No unit test covers this margin.

@@ -41,7 +41,7 @@ public final class HeapLedger {
     private static final int MIN_POOL_LIMIT_DIVISOR = 8;
 
     /** The transient bytes of a node that nothing charges: messages between their arrival and their charge, and Raft's queues. */
-    public static final long MESSAGE_ALLOWANCE_BYTES = 20 << 20;
+    private static final long MESSAGE_ALLOWANCE_BYTES = 20 << 20;
 
     private static final long FIXED_BASE_BYTES = 32 << 20;
     private static final int HEAP_BYTES_PER_BASE_BYTE = 64;
@@ -137,6 +137,12 @@ public final class HeapLedger {
                 .forEach((use, usage) -> Gauge.builder("skyline.ledger.bytes", usage::getAsLong)
                         .tag("use", use)
                         .register(registry));
+    }
+
+    /** Returns the margin below the highest limits: the allowance for messages, or the padding of the zones' arrays if that is more. */
+    public long estimateMarginBytes() {
+        int zoneCount = Math.max(1, zones.size());
+        return Math.max(MESSAGE_ALLOWANCE_BYTES, zoneCount * estimatePaddingBytes(getZoneBytes() / zoneCount));
     }
 
     public long getHeapBytes() {

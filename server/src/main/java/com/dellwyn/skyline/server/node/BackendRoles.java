@@ -96,7 +96,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
                 ledger,
                 registry,
                 runtime));
-        ledger.addTransientUsage(() -> HeapLedger.MESSAGE_ALLOWANCE_BYTES);
+        ledger.addTransientUsage(ledger::estimateMarginBytes);
         ledger.registerGauges(registry);
         // Closed before the partition role, whose change feeds must have every applied entry.
         resources.addResource(raftHost);
