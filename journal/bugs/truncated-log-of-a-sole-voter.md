@@ -7,6 +7,9 @@
 **Fix.** The second sync writes the log's length to `raft/log/synced` instead. A shorter log is damaged, and waits for its files or for `recover`. The lost updates do not come back.
 One slot suffices, because a torn or corrupt file only disables the check until the next write.
 
+**A missing directory.** The tester of this fix, a model, deleted `raft/log` with the mark in it. The node served its snapshots, without 100 acknowledged trucks. Snapshots without any segment now count as damage too.
+`DiskFaultTest.soleMemberWithASnapshotNoticesAtEachStartThatItsLogIsGone` failed without that.
+
 **Release 0.7.0** ignores the file. It begins a new segment at each start, and a mark in an earlier segment than the last is ignored, so a stale one is harmless.
 
 **Cost.** As before, a sole voter's write takes two syncs. The two patterns of system calls, alternated 600 times each, both took a median of 0.9 ms; their slowest 1% took 8.7 ms (old) and 10.5 ms.

@@ -256,6 +256,28 @@ class DiskFaultTest {
     }
 
     @Test
+    void soleMemberWithASnapshotNoticesAtEachStartThatItsLogIsGone() throws IOException {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.write(1_500);
+            group.awaitConvergence();
+            group.stopNode(1);
+            TestFiles.deleteDirectory(TestFiles.listSegments(group.cluster.getDataDirectory(1))
+                    .getFirst()
+                    .getParent());
+
+            for (int startCount = 0; startCount < 2; startCount++) {
+                group.startNode(1);
+                Replica<Long> replica = group.getReplica(1);
+                TestGroup.createWait()
+                        .until(() -> replica.isCaughtUp()
+                                || !replica.getDamagedNodeIds().isEmpty());
+                assertThat(replica.getDamagedNodeIds()).containsExactly(1);
+                group.stopNode(1);
+            }
+        }
+    }
+
+    @Test
     void idleAndUnopenedGroupsDoNotKeepSegments() throws IOException {
         try (TestGroup group = new TestGroup(directory, 1)) {
             List<Integer> quietGroupIds = List.of(ReplicaHost.CONTROL_GROUP_ID, 3);

@@ -126,6 +126,12 @@ final class LogRecords implements SegmentScanner.Visitor {
         groups.values().forEach(group -> group.damaged = true);
     }
 
+    /** No damaged file shows this loss to a later start, so the first records of the new log must. */
+    void onLogMissing() {
+        onCorruption();
+        groups.values().forEach(group -> group.isDamageRecorded = true);
+    }
+
     /** Returns the cluster id of each segment in {@code directory} that names one. */
     Map<Path, String> getClusterIds(Path directory) {
         Map<Path, String> clusterIds = new TreeMap<>();

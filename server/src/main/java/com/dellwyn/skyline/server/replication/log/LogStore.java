@@ -55,6 +55,10 @@ public final class LogStore {
         LogRecords records = new LogRecords(snapshotPositions);
         NavigableMap<Long, Integer> segmentSizes =
                 SegmentScanner.scanSegments(directory, nodeId, options.disk(), records);
+        if (segmentSizes.isEmpty() && !snapshotPositions.isEmpty()) {
+            LOG.error("{} has no segment, although snapshots exist, so the entries after them are lost", directory);
+            records.onLogMissing();
+        }
         options.checkClusterIds(records.getClusterIds(directory));
         log = new WriteAheadLog(
                 directory,

@@ -112,6 +112,7 @@ class LogRecoveryTest {
     @Test
     void entriesBehindAMissingSnapshotAreKeptUntilTheGroupContinuesWithoutThem() throws IOException {
         Map<Integer, RaftPosition> snapshots = Map.of(GROUP_ID, Positions.of(1, 100));
+        startAndCompact(Map.of(), group -> group.appendTerm(1, 1));
         for (int start = 0; start < 9; start++) {
             LogStore store = openStore(directory, 1, snapshots);
             appendCommand(store.openGroup(GROUP_ID));
