@@ -8,6 +8,8 @@ import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.Simulation;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,11 +28,16 @@ final class SlowRelocationTest {
     private static void drainCoordinator(Simulation simulation, int delayMs, boolean allowsResets) {
         ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(4), new Violations());
         List<Integer> openedNodeIds = new ArrayList<>();
+        SetMultimap<Integer, Long> queryKeysByNodeId = HashMultimap.create();
         run.cluster.start();
         run.cluster.network.setObserver((_, nodeId, message) -> {
             if (message instanceof QueryCommands commands
                     && commands.getCommandsList().stream().anyMatch(QueryCommand::hasOpen)) {
                 openedNodeIds.add(nodeId);
+                commands.getCommandsList().stream()
+                        .filter(QueryCommand::hasOpen)
+                        .forEach(command ->
+                                queryKeysByNodeId.put(nodeId, command.getOpen().getQueryKey()));
             }
         });
         simulation.repeat(
@@ -47,9 +54,15 @@ final class SlowRelocationTest {
         simulation.runFor(Duration.ofSeconds(25));
         assertThat(openedNodeIds).isNotEmpty().last().isNotEqualTo(drainedId);
         openedNodeIds.clear();
+        int registrationCount = queryKeysByNodeId.size();
         simulation.runFor(Duration.ofSeconds(5));
 
-        assertThat(openedNodeIds).isEmpty();
+        // At a random time, a query promotes its shadow without a cause, and returns. That registers nothing.
+        assertThat(queryKeysByNodeId.size()).isEqualTo(registrationCount);
+        assertThat(openedNodeIds)
+                .hasSizeLessThanOrEqualTo(2)
+                .doesNotHaveDuplicates()
+                .doesNotContain(drainedId);
         assertThat(client.queries.values()).allMatch(query -> allowsResets || query.resets.isEmpty());
     }
 }
