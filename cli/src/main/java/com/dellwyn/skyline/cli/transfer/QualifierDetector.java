@@ -43,7 +43,7 @@ final class QualifierDetector {
             new Rule(
                     Column.PRICE_PER_MILE,
                     ".*",
-                    rejectOnly("(?-i)EUR|CAD|MXN|GBP|CHF|PLN|AUD|(CA?|MX|AU?)\\$|[\\p{Sc}&&[^$]]"),
+                    rejectOnly("euros?|pesos?|EUR|CAD|MXN|GBP|CHF|PLN|AUD|JPY|CNY|BRL|(CA?|MX|AU?)\\$|[\\p{Sc}&&[^$]]"),
                     "prices in US dollars per mile"),
             new Rule(Column.HOURS_LEFT, "(hours|hrs|hos)( left)? " + UNIT, allowOnly("h|hrs?|hours?"), "decimal hours"),
             new Rule(Column.HOURS_LEFT, UNIT, rejectWords("mins?|minutes?|secs?|seconds?"), "decimal hours"),

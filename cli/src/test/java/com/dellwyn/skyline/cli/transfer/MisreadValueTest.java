@@ -54,10 +54,10 @@ final class MisreadValueTest {
 
     @Test
     void refusesAnotherCurrencyInAColumnOfAnyName() throws IOException {
-        ParsedFile file = parseText("truck_id,price,Währung\nT1,2,USD\nT2,2,EUR\n");
+        ParsedFile file = parseText("truck_id,price,Währung\nT1,2,USD\nT2,2,EUR\nT3,2,Euro\n");
 
         assertThat(file.getTruckIds()).containsExactly("T1");
-        assertThat(file.errors()).singleElement().asString().contains("Währung", "EUR");
+        assertThat(file.errors()).hasSize(2).first().asString().contains("Währung", "EUR");
     }
 
     @Test
