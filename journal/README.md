@@ -58,6 +58,8 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Ticks and placement on one-core machines](tick-schedule.md)
 - [Windows at the zone](windows.md)
 - [Filters by tags and carriers](query-filters.md)
+- [The simulation of transitions](transition-simulation.md)
+- [Zones whose tick does not end](stuck-zones.md)
 
 ## Data and the write path
 
@@ -75,6 +77,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Change feed](change-feed.md)
 - [One change feed](one-change-feed.md)
 - [A restore is not a merge](backup-and-restore.md)
+- [The order of the sink's records](kafka-positions.md)
 
 ## Replication and control
 
@@ -94,6 +97,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Placement by CPU time](placement-by-cpu-time.md)
 - [Regions and zones that do not assume the US](regions-from-the-data.md)
 - [Adding partitions to a running cluster](adding-partitions.md)
+- [What no node can prevent after a rollback or a recovery (K6, K7)](limits-of-recovery.md)
 
 ## Failover
 

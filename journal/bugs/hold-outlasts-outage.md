@@ -12,3 +12,8 @@ before the outage commit after it, and restart the measurement. A `Restart` at e
 **Cost.** One more entry before such a leader serves. Each outage still leaves up to 2 s uncounted, which is the error of two confirmed clocks.
 
 **Test.** `HoldSimulationTest.outagesWithoutARestartCountTowardTheExpiry` failed in 3 of 3 seeds.
+
+**A second trigger.** Another tester paused one node of three, which later led an idle partition again. Its holds ended 20 to 26 s late, because a replica that catches up restarts its measurement of the time since the last entry.
+The same fix covers that, and a third tester then measured 2.04 and 2.17 s.
+
+**Open.** The uncounted seconds add up over several outages: `expiryIsAtMostTwoSecondsLateAfterSeveralOutages` is expected to fail. An end in wall-clock time, stored with each hold, would bound the sum, and needs a format change.

@@ -32,6 +32,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Dispatchers race for trucks that keep changing their partition, while nodes, disks and links fail. */
 final class HoldSimulationTest {
@@ -56,6 +57,12 @@ final class HoldSimulationTest {
     void outagesWithoutARestartCountTowardTheExpiry() {
         assertThat(SeedRunner.findViolations(3, 3, simulation -> new Scenario(simulation).runOutages()))
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("each outage leaves up to 2 s uncounted")
+    void expiryIsAtMostTwoSecondsLateAfterSeveralOutages() {
+        SeedRunner.runSeed(1, simulation -> new Scenario(simulation).runOutagesDuringOneHold());
     }
 
     @Test
@@ -160,20 +167,34 @@ final class HoldSimulationTest {
             var _ = holdAndWait(0, 600_000);
             for (int round = 0; round < 4; round++) {
                 var _ = holdAndWait(1, 15_000);
-                for (SimulatedMachine from : cluster.machines) {
-                    cluster.machines.stream()
-                            .filter(to -> to != from)
-                            .forEach(to -> cluster.network.blockLink(from.getNodeId(), to.getNodeId()));
-                }
-                simulation.runFor(Duration.ofSeconds(25));
-                cluster.network.healLinks();
-                simulation.requireWithin(
-                        TIMEOUT, "recovery", () -> cluster.testAllNodes(ClusterNode::isReady) ? null : "not ready");
+                runOutage(Duration.ofSeconds(25));
                 simulation.runFor(Duration.ofSeconds(2));
 
                 assertThat(isHeld(1)).isFalse();
                 assertThat(isHeld(0)).isTrue();
             }
+        }
+
+        void runOutagesDuringOneHold() {
+            long acknowledgedNs = holdAndWait(0, 60_000);
+            for (int round = 0; round < 3; round++) {
+                runOutage(Duration.ofSeconds(6));
+            }
+            simulation.runFor(Duration.ofNanos(acknowledgedNs + 62 * SECOND_NS - simulation.getTimeNs()));
+
+            assertThat(isHeld(0)).isFalse();
+        }
+
+        private void runOutage(Duration duration) {
+            for (SimulatedMachine from : cluster.machines) {
+                cluster.machines.stream()
+                        .filter(to -> to != from)
+                        .forEach(to -> cluster.network.blockLink(from.getNodeId(), to.getNodeId()));
+            }
+            simulation.runFor(duration);
+            cluster.network.healLinks();
+            simulation.requireWithin(
+                    TIMEOUT, "recovery", () -> cluster.testAllNodes(ClusterNode::isReady) ? null : "not ready");
         }
 
         /** Returns the time of the acknowledgement. */
