@@ -44,6 +44,9 @@ A tester then ran both releases alternately, with one cold node and worker and 2
 
 **The upgrade.** `bench/upgrade/run` moves 49ccd0d3 to this build, back and forward under the benchmark's load, with holds, tags and both sinks.
 
-It ran twice on 4 vCPUs that other tests shared, with 4,000 trucks and 120 updates/s. **Neither run ended with success,** because the benchmark's 480 and 390 s ended before the last restarts. Its default is now 600 s.
+It ran twice on 4 vCPUs that other tests shared, with 4,000 trucks and 120 updates/s. **Neither run ended with success,** because the benchmark's 480 and 390 s ended before the last restarts.
 The first had 0 wrong of 1,799 verified answers, and a longest delay of 15 s. The second had 0 of 2,400 and 4.7 s, and the fleet equalled the sink's 245,000 records. Holds and tags survived all twelve restarts of both.
 Neither reached the last check, that 0.7.0 refuses finalized data.
+
+A tester stopped a third run, because restarts took up to a minute and its 600 s could not suffice. The default is now 960 s.
+**The fourth run passed to its end,** on 4 vCPUs beside a full test run: 0 wrong of 8,470 verified answers, no failed update, a longest delay of 9.9 s, and a fleet equal to the sink's 316,000 records.
