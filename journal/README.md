@@ -98,6 +98,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Regions and zones that do not assume the US](regions-from-the-data.md)
 - [Adding partitions to a running cluster](adding-partitions.md)
 - [What no node can prevent after a rollback or a recovery (K6, K7)](limits-of-recovery.md)
+- [The cost of an idle replica](idle-replicas.md)
 
 ## Failover
 
@@ -137,6 +138,8 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Scopes, JWTs and credentials that reload](scopes-and-tokens.md)
 - [Stops and starts behind load balancers](stops-behind-load-balancers.md)
 - [The Kafka connectors](kafka-connectors.md)
+- [One ledger for the heap](one-ledger.md)
+- [What one client can still do to another](limits-between-clients.md)
 
 ## Clients, command line and console
 
