@@ -20,4 +20,4 @@ Found by an independent tester of 0.7.0, a model.
 
 **Cost.** A fleet whose names really are such values needs the apostrophe.
 
-**Tests.** All 16 cases of `MisreadValueTest` failed. `FilterOptionsTest`, `FailureMessageIT` and `WindowsIT` cover the options and messages.
+**Tests.** All 16 cases of `MisreadValueTest` failed. `FilterOptionsTest`, `MainTest` and `WindowsIT` cover the options and messages.

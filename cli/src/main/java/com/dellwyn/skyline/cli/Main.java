@@ -178,7 +178,7 @@ public final class Main {
         return isWrapper && cause != null ? unwrapFailure(cause) : failure;
     }
 
-    private static String describeFailure(Throwable failure) {
+    static String describeFailure(Throwable failure) {
         String message = failure.getMessage();
         return switch (failure) {
             case NoSuchFileException e -> e.getFile() + ": no such file or directory";

@@ -28,12 +28,18 @@ final class SlowRelocationTest {
     private static void drainCoordinator(Simulation simulation, int delayMs, boolean allowsResets) {
         ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(4), new Violations());
         List<Integer> openedNodeIds = new ArrayList<>();
+        List<Integer> sourceNodeIds = new ArrayList<>();
         SetMultimap<Integer, Long> queryKeysByNodeId = HashMultimap.create();
         run.cluster.start();
         run.cluster.network.setObserver((_, nodeId, message) -> {
             if (message instanceof QueryCommands commands
                     && commands.getCommandsList().stream().anyMatch(QueryCommand::hasOpen)) {
                 openedNodeIds.add(nodeId);
+                if (commands.getCommandsList().stream()
+                        .anyMatch(command ->
+                                command.hasOpen() && !command.getOpen().getIsShadow())) {
+                    sourceNodeIds.add(nodeId);
+                }
                 commands.getCommandsList().stream()
                         .filter(QueryCommand::hasOpen)
                         .forEach(command ->
@@ -46,7 +52,7 @@ final class SlowRelocationTest {
         simulation.runFor(Duration.ofSeconds(2));
         WatchClient client = new WatchClient(run.clients, 1, 3, true);
         simulation.runFor(Duration.ofSeconds(5));
-        int drainedId = openedNodeIds.getLast();
+        int drainedId = sourceNodeIds.getLast();
         openedNodeIds.clear();
 
         run.cluster.network.setResponseDelay(message -> Duration.ofMillis(message instanceof ZoneFrames ? delayMs : 0));
