@@ -63,11 +63,7 @@ public final class EngineAccount implements PrunerBudget {
 
     /** Replaces the usage and all reservations, including that of the build. */
     public void setUsedBytes(long byteCount) {
-        synchronized (engines) {
-            usedBytes = byteCount;
-            buildBytes = 0;
-            engines.updateSums();
-        }
+        engines.resizeAccount(this, byteCount, 0);
     }
 
     /**
@@ -103,8 +99,7 @@ public final class EngineAccount implements PrunerBudget {
         if (byteCount > freeBytes) {
             return false;
         }
-        usedBytes += byteCount;
-        engines.updateSums();
+        engines.resizeAccount(this, usedBytes + byteCount, buildBytes);
         return true;
     }
 }

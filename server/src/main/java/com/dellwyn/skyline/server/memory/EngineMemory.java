@@ -28,6 +28,10 @@ final class EngineMemory {
 
     private final HeapProbe probe;
     private Map<Integer, Long> rowBytesByPartition = Map.of();
+    private long usedBytes;
+    private long buildBytes;
+    private long missingBytes;
+    private long largestBytes;
     private volatile long allocatedBytes;
     private volatile long reservedBytes;
 
@@ -58,22 +62,49 @@ final class EngineMemory {
         return (long) (BUILD_BYTES_PER_ROW_BYTE * rowBytesByPartition.getOrDefault(partition, 0L));
     }
 
+    /** Every engine calls this at every tick, so it visits the other accounts only if the largest shrinks. */
+    synchronized void resizeAccount(EngineAccount account, long newUsedBytes, long newBuildBytes) {
+        long oldUsedBytes = account.usedBytes;
+        long oldBuildBytes = account.buildBytes;
+        account.usedBytes = newUsedBytes;
+        account.buildBytes = newBuildBytes;
+        if (!accounts.contains(account)) {
+            return;
+        }
+        if (newUsedBytes < oldUsedBytes && oldUsedBytes == largestBytes) {
+            updateSums();
+            return;
+        }
+        usedBytes += addPadding(newUsedBytes) - addPadding(oldUsedBytes);
+        buildBytes += newBuildBytes - oldBuildBytes;
+        largestBytes = Math.max(largestBytes, newUsedBytes);
+        publishSums();
+    }
+
     synchronized void updateSums() {
         Map<Integer, Long> missingEngines = new HashMap<>(rowBytesByPartition);
-        long usedBytes = 0;
-        long buildBytes = 0;
-        long largestBytes = 0;
+        usedBytes = 0;
+        buildBytes = 0;
+        largestBytes = 0;
         for (EngineAccount account : accounts) {
             missingEngines.remove(account.partition);
-            usedBytes += account.usedBytes + probe.estimatePaddingBytes(account.usedBytes);
+            usedBytes += addPadding(account.usedBytes);
             buildBytes += account.buildBytes;
             largestBytes = Math.max(largestBytes, account.usedBytes);
         }
-        long missingBytes = 0;
+        missingBytes = 0;
         for (int partition : missingEngines.keySet()) {
             missingBytes += estimateEngineBytes(partition);
             largestBytes = Math.max(largestBytes, estimateEngineBytes(partition));
         }
+        publishSums();
+    }
+
+    private long addPadding(long byteCount) {
+        return byteCount + probe.estimatePaddingBytes(byteCount);
+    }
+
+    private void publishSums() {
         allocatedBytes = usedBytes + buildBytes;
         reservedBytes = missingBytes + Math.max(0, (long) (COPY_SHARE_OF_LARGEST_ENGINE * largestBytes) - buildBytes);
     }

@@ -2,9 +2,11 @@ package com.dellwyn.skyline.server.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +56,33 @@ final class EngineAccountTest {
         assertThat(memory.computeLoadableBytes()).isEqualTo(350);
         memory.setRowBytes(Map.of(0, 50L, 1, 50L, 2, 50L));
         assertThat(memory.computeLoadableBytes()).isNegative();
+    }
+
+    @Test
+    void tickOfOneEngineVisitsNoOtherEngine() {
+        AtomicLong visitCount = new AtomicLong();
+        HeapLedger ledger = new HeapLedger(1 << 30, () -> 0, new HeapProbe() {
+            @Override
+            public long computeUncountedBytes(long countedBytes) {
+                return 0;
+            }
+
+            @Override
+            public long estimatePaddingBytes(long byteCount) {
+                visitCount.incrementAndGet();
+                return 1;
+            }
+        });
+        List<EngineAccount> accounts =
+                IntStream.range(0, 200).mapToObj(ledger::tryOpenEngineAccount).toList();
+        visitCount.set(0);
+
+        accounts.forEach(account -> account.setUsedBytes(100));
+
+        assertThat(visitCount).hasValueLessThanOrEqualTo(2L * accounts.size());
+        assertThat(ledger.getOtherBytes()).isEqualTo(101 * accounts.size() + 70);
+        accounts.forEach(account -> account.setUsedBytes(10));
+        assertThat(ledger.getOtherBytes()).isEqualTo(11 * accounts.size() + 7);
     }
 
     @Test
