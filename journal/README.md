@@ -13,6 +13,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [The cost of the redesign](cost-of-the-redesign.md)
 - [The cost of the speed work](cost-of-the-speed-work.md)
 - [The runs of 0.7.0](runs-of-0.7.0.md)
+- [The full load after the first fixes of 0.8.0](full-load-after-the-first-fixes.md)
 - [Figures of 0.2.0 to 0.6.0](figures-before-0.7.0.md)
 - [How the benchmark measures freshness and verifies answers](measuring-method.md)
 - [Measuring a frame's delay end to end](end-to-end-delay.md)
@@ -97,7 +98,7 @@ the [manual](../docs) describes today's. [bugs/](bugs) has one entry per single 
 - [Placement by CPU time](placement-by-cpu-time.md)
 - [Regions and zones that do not assume the US](regions-from-the-data.md)
 - [Adding partitions to a running cluster](adding-partitions.md)
-- [What no node can prevent after a rollback or a recovery (K6, K7)](limits-of-recovery.md)
+- [What no node can prevent after a rollback or a recovery](limits-of-recovery.md)
 - [The cost of an idle replica](idle-replicas.md)
 
 ## Failover

@@ -41,3 +41,10 @@ A fix would make a partition that starts without a running replica ask every oth
 Asking in the background keeps that promise, but serves wrong answers meanwhile, and misses a dependency that a new handoff has replaced. Neither was built. The failure model requires one intact copy of each update, and `recovery.signal` is the procedure.
 
 `LossyRecoveryTest.copiesOfDifferentTimesAreRepairedWithoutTheOperator` shows this case, and is expected to fail.
+
+## Independent check
+
+A model that did not write these arguments accepts them for K7, and for K6 with copies of one time. K6 with copies of different times is not shown to be unfixable.
+
+Another model checked the other exclusions by reading. It accepts the arguments for K9, K10, K11, K13, K15 and K17, for an old copy of a sole replica (K8), three disks in 12 s (K14), a clock that was set back (K23), unlabelled files (K24) and an accidental collision (K25).
+It refuted the rest of K8, K12, K14, K22, K23 and K25, whose fixes are in `bugs/`. That partial updates recreate a truck whose tombstone an old release has expired (K24) is intended, and not impossible to change.
