@@ -35,7 +35,7 @@ class PlantedFaultTest {
         distance of a farther fix ; feedback/DistanceScale ; Math.min(lowest, squaredChord) ; squaredChord
         unretracted cell ; feedback/FilterSet ; |= 1L << cell ; |= 0
         inward-rounded bound ; geometry/Ball ; Math.nextUp( ; 0.95f * Math.nextDown(
-        ignored digest ; candidate/CandidateStream ; digest == digests[slot] ; digest != 0
+        ignored digest ; candidate/CandidateStream ; digest == Inventory.computeDigest(trucks.readTruck(slot, buffer), key) ; digest != 0
         ignored handoff dependency ; assembly/BatchQueues ; reached < dependency.getValue() ; reached < -1
         """)
     void simulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
